@@ -3,19 +3,17 @@
 use std::cmp::Ordering;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::sleep;
 use tollgate_protocol::{
     ByteCount, ChannelId, Claims, Epoch, Params, Refusal, SecretKey, Timestamp,
 };
-use tollgate_relay::{Claimer, LedgerTime, PayoutPolling, PendingClaims, ReceiptStore};
+use tollgate_relay::{Claimer, LedgerTime, PendingClaims, ReceiptStore};
 use tollgate_uplink::{Followed, Uplink};
 
 use super::EPOCH;
 use super::books::Books;
-use crate::generator::sign_receipt;
+use crate::generator::{follow_payout, ledger_time, sign_receipt, until_payout_is_due};
 use crate::libc_shim::true_time;
 use crate::rig::retry;
 
@@ -56,7 +54,7 @@ impl Relay {
 
     /// A user has done with a channel.
     pub fn close(&self, channel: ChannelId) {
-        if let Some(time) = self.time() {
+        if let Some(time) = ledger_time(&self.uplink) {
             self.books.lock().pending.handle_close(channel, time);
         }
     }
@@ -67,12 +65,8 @@ impl Relay {
     }
 
     async fn collect(&self) {
-        let polling = PayoutPolling::new(self.params());
-        while let Some(time) = self.time().filter(|time| time.current_epoch() == EPOCH) {
-            sleep(Duration::from_millis((time.epoch_ends.ms_since(time.now) / 4).max(200))).await;
-        }
-        let uplink = self.uplink.with_hedge_delay(polling.hedge_delay);
-        let signed = match Box::pin(uplink.follow_payout(EPOCH, self.key.id(), |_| {})).await {
+        until_payout_is_due(&self.uplink, EPOCH).await;
+        let signed = match follow_payout(&self.uplink, EPOCH, self.key.id()).await {
             Followed::Row(row, _) => row.signed_bytes,
             Followed::Absent(_) => ByteCount::ZERO,
             Followed::Unavailable => return,
@@ -81,18 +75,14 @@ impl Relay {
         self.paid.get_or_init(|| Paid { at: true_time(), credit });
     }
 
-    fn time(&self) -> Option<LedgerTime> {
-        Some(LedgerTime::new(self.uplink.now()?, &self.uplink.latest()?))
-    }
-
     fn params(&self) -> &Params {
         self.uplink.network().params()
     }
 }
 
 impl ReceiptStore for Store {
-    fn time(&self, _: &Uplink) -> Option<LedgerTime> {
-        self.0.time()
+    fn time(&self, uplink: &Uplink) -> Option<LedgerTime> {
+        ledger_time(uplink)
     }
 
     fn with_pending<R>(&self, act: impl FnOnce(&mut PendingClaims) -> R) -> R {

@@ -3,6 +3,7 @@
 
 mod announcing;
 mod cluster;
+mod payout;
 mod realism;
 mod receipt;
 mod runtimes;
@@ -11,6 +12,7 @@ mod wallet;
 
 pub use self::announcing::Announcer;
 pub use self::cluster::Cluster;
+pub use self::payout::{follow_payout, ledger_time, until_payout_is_due};
 pub use self::realism::{Receipts, RelayConnections};
 pub use self::receipt::{PackedKey, sign_receipt};
 pub use self::runtimes::{Runtimes, Spawner};
