@@ -30,7 +30,8 @@ These runs were of 30d6a837 with switches, in turns, and stood for five times Dr
 
 ## Making it a command
 
-- **The slow clock** was a C library and a file made by hand. The lab already stood in for `clock_gettime`, and now does for `epoll_wait`, `nanosleep` and `futex` too.
+- **The slow clock** was a C library and a file made by hand. The lab already stood in for `clock_gettime`, and now does for `epoll_wait`, `nanosleep`, `futex` and `pthread_cond_timedwait` too.
+  We first left the last out, since Rust does not call it. But jemalloc's background thread does, and it spun: halted validators with nothing to do used all their cores.
 - **The epoch is the real 600 s.** The first version had 24 s, and gave relays' books a false time. But the claimer reads the real rules, so no change to when it reads clocks would have shown. We thought of winding the clock on, but the ledger takes a gap of 5 s for an outage. So the ledger's past is executed beforehand, and the validators go on from it as after a restart.
   Our first try began in epoch 0, for which a restart cannot write its file of nullifiers.
 - **Relays keep the time for a minute before the load,** at half the slowdown, with nothing to claim.

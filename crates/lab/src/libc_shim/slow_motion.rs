@@ -148,6 +148,39 @@ unsafe extern "C" fn clock_nanosleep(
     0
 }
 
+/// The allocator's background thread waits through this. It would spin, since a slowed deadline has really passed.
+#[cfg(target_env = "gnu")]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_cond_timedwait(
+    condition: *mut libc::pthread_cond_t,
+    lock: *mut libc::pthread_mutex_t,
+    deadline: *const timespec,
+) -> c_int {
+    unsafe extern "C" {
+        fn pthread_cond_clockwait(
+            condition: *mut libc::pthread_cond_t,
+            lock: *mut libc::pthread_mutex_t,
+            clock: clockid_t,
+            deadline: *const timespec,
+        ) -> c_int;
+    }
+    let wait_by = |clock| {
+        let mut now = from_nanos(0);
+        // SAFETY: `now` outlives the call, and the caller has promised that the deadline can be read.
+        unsafe {
+            super::clock_gettime(clock, &raw mut now);
+            to_nanos(&*deadline) - to_nanos(&now)
+        }
+    };
+    // The condition does not tell which clock it goes by, but the two are decades apart.
+    let waits = [libc::CLOCK_MONOTONIC, libc::CLOCK_REALTIME].map(wait_by);
+    let wait = std::cmp::min_by_key(waits[0], waits[1], |wait| wait.abs()).max(0);
+    let wait = JOINED.get().map_or(wait, |shared| shared.stretch(wait));
+    let deadline = from_nanos(real_now().saturating_add(wait));
+    // SAFETY: it is the caller's call, with another deadline, which outlives it.
+    unsafe { pthread_cond_clockwait(condition, lock, libc::CLOCK_MONOTONIC, &raw const deadline) }
+}
+
 /// Rust's locks, channels and parked threads wait through this. Its variable arguments are passed as fixed ones are.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn syscall(
