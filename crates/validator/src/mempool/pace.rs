@@ -2,7 +2,7 @@
 //!
 //! A batch costs every validator a message, and a round of checks costs a pairing, a sync and a message to
 //! each peer, however little either holds. So both wait longer as the network has more transactions under way.
-//! Payouts wait for an epoch's last claims, so around its end those keep the quickest pace.
+//! Payouts wait for an epoch's last claims, so around its end those keep the quickest pace, unless the pool is full.
 
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ const LINGER_PER_TRANSACTION: Duration = Duration::from_millis(1);
 const LINGER_PER_MEMBER: Duration = Duration::from_millis(1);
 /// The tip may be a second old, and relays begin to send before the end.
 const HURRY_BEFORE_END_MS: u64 = 2_000;
+/// With so many in the pool, claims wait for cores and not for their batch. A third as many batches leave them more.
+const HURRY_BELOW_TRANSACTIONS: usize = 5_000;
 
 /// The least times between rounds of work that is not a full load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,9 +42,10 @@ impl Pace {
         let by_load = LONGEST_LINGER.min(LINGER_PER_TRANSACTION * transactions as u32);
         let shortest = SHORTEST_LINGER.max(LINGER_PER_MEMBER * members as u32);
         let linger = by_load.max(shortest);
-        let claims = if is_epoch_ending { shortest } else { linger };
+        let is_hurried = is_epoch_ending && transactions < HURRY_BELOW_TRANSACTIONS;
+        let claims = if is_hurried { shortest } else { linger };
         let coalescing = by_load / 2;
-        let claims_coalescing = if is_epoch_ending { Duration::ZERO } else { coalescing };
+        let claims_coalescing = if is_hurried { Duration::ZERO } else { coalescing };
         Self { claims, linger, gather: by_load.min(claims) / 2, coalescing, claims_coalescing }
     }
 }
@@ -69,6 +72,12 @@ mod tests {
         assert_eq!([ending.claims, ending.linger], [idle.claims, busy.linger]);
         assert!(ending.gather < ending.claims);
         assert_eq!([idle.coalescing, ending.claims_coalescing], [Duration::ZERO; 2]);
+    }
+
+    #[test]
+    fn an_epochs_end_hurries_nothing_while_the_pool_is_full() {
+        assert_ne!(Pace::new(4_000, 31, true), Pace::new(4_000, 31, false));
+        assert_eq!(Pace::new(6_000, 31, true), Pace::new(6_000, 31, false));
     }
 
     #[test]
