@@ -9,7 +9,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ thread_local! {
 /// Every prefix's allowance, in microseconds of one core.
 pub struct CpuLimit {
     limit: Limit<IpPrefix>,
+    /// For [exempt](CpuAccount::exempt) connections.
+    exempt: Limit<IpPrefix>,
     opened: Instant,
 }
 
@@ -42,6 +44,7 @@ struct Account {
     cpu_limit: Arc<CpuLimit>,
     prefix: IpPrefix,
     balance_ns: AtomicI64,
+    is_exempt: AtomicBool,
     over: CancellationToken,
 }
 
@@ -52,7 +55,11 @@ pub struct ChargedReader<R>(pub CpuAccount, pub R);
 impl CpuLimit {
     /// With so many microseconds a second for each prefix, and for all together.
     pub fn new(each_us_per_s: u32, all_us_per_s: u32) -> Arc<Self> {
-        Arc::new(Self { limit: Limit::new(each_us_per_s, all_us_per_s), opened: Instant::now() })
+        Arc::new(Self {
+            limit: Limit::new(each_us_per_s, all_us_per_s),
+            exempt: Limit::new(each_us_per_s, all_us_per_s),
+            opened: Instant::now(),
+        })
     }
 
     /// Lets a connection in on its prefix's allowance, if any is left.
@@ -70,6 +77,7 @@ impl CpuLimit {
             cpu_limit,
             prefix,
             balance_ns,
+            is_exempt: false.into(),
             over: CancellationToken::new(),
         }))
     }
@@ -112,6 +120,11 @@ impl CpuAccount {
         self.charge_ns(nanoseconds(work))
     }
 
+    /// Counts a peer that has proved who it is apart from the rest, who then cannot use up its allowance.
+    pub fn exempt(&self) {
+        self.0.is_exempt.store(true, Relaxed);
+    }
+
     /// Closes the account, and ends all its tasks.
     pub fn end(&self) {
         self.0.over.cancel();
@@ -128,10 +141,10 @@ impl CpuAccount {
     }
 
     fn charge_ns(&self, work_ns: i64) -> bool {
-        let Account { cpu_limit, prefix, balance_ns, over } = &*self.0;
+        let Account { cpu_limit, prefix, balance_ns, is_exempt, over } = &*self.0;
         if balance_ns.fetch_sub(work_ns, Relaxed) < work_ns {
             let drawn_ns = ADVANCE_NS - balance_ns.swap(ADVANCE_NS, Relaxed);
-            let limit = &cpu_limit.limit;
+            let limit = if is_exempt.load(Relaxed) { &cpu_limit.exempt } else { &cpu_limit.limit };
             let now = cpu_limit.opened.elapsed();
             if !limit.is_open(*prefix, now) {
                 over.cancel();
@@ -178,6 +191,22 @@ mod tests {
             *spun_ms += 1;
             tokio::task::yield_now().await;
         }
+    }
+
+    #[test]
+    fn an_exempt_connection_keeps_one_allowance_when_the_total_is_used_up() {
+        let cpu_limit = CpuLimit::new(100_000, 200_000);
+        let flooder = cpu_limit.enter(IpPrefix::of([192, 0, 2, 9].into())).unwrap();
+        flooder.charge(Duration::from_secs(2));
+        let served_ms = |last: u8, is_exempt| {
+            let prefix = IpPrefix::of([192, 0, 2, last].into());
+            let account = cpu_limit.enter(prefix).unwrap();
+            if is_exempt {
+                account.exempt();
+            }
+            (0..10_000).take_while(|_| account.charge(Duration::from_millis(1))).count()
+        };
+        assert!(served_ms(1, false) < 100 && (450..1_000).contains(&served_ms(2, true)));
     }
 
     #[tokio::test]

@@ -13,6 +13,9 @@
 //! claim moves the cutoff by at most 1 s for each fiftieth of the roster: 5 s in all.
 //! While the log is slow, even a lone claim may be late by as much as the log is, within those 5 s.
 //!
+//! What reached this validator's sockets in time is in time. So the cutoff also waits until those have been read, for
+//! 5 s at most.
+//!
 //! A sender is waited for only while all that it has here fits its quota, which is what an honest
 //! one can have to say. So a flood holds nothing open. Others can forge a sender's name or replay
 //! its claims, so each [`Standing`] has a quota of its own.
@@ -30,6 +33,8 @@ const COLLUDERS_UNITS: f64 = 5.0;
 /// So few late claims cannot be a quartile, unless under a fifth of the roster claims at all.
 const STRAGGLERS_ONE_IN: usize = 20;
 const LONGEST_UNIT: Duration = Duration::from_secs(1);
+/// The longest that the cutoff waits for sockets to be read. By then a relay has sent its copies elsewhere.
+const LONGEST_LAG: Duration = Duration::from_secs(5);
 /// How far ahead of honest clocks a lying leader can put a block.
 const EARLIEST_END: Duration = Duration::from_millis(500);
 
@@ -112,6 +117,8 @@ struct Closing {
     served_at: Vec<Duration>,
     /// The longest that any of those then took to be executed.
     latency: Duration,
+    /// The cutoff is no earlier, since what came in time was still unread.
+    unread_until: Duration,
 }
 
 impl Submission {
@@ -236,8 +243,18 @@ impl Backlog {
                 served: HashSet::new(),
                 served_at: Vec::new(),
                 latency: Duration::ZERO,
+                unread_until: Duration::ZERO,
             }
         });
+    }
+
+    /// Sockets are read late. Only what came by `read_until` is sure to have been, and there is no more news before `next`.
+    pub fn handle_lag(&mut self, read_until: Duration, next: Duration) {
+        let Some(closing) = &mut self.closing else { return };
+        let least = closing.began + self.grace;
+        if read_until < least {
+            closing.unread_until = next.min(least + LONGEST_LAG);
+        }
     }
 
     /// What waits beyond the least grace are counted in: that grace, but at most 1 s.
@@ -249,7 +266,7 @@ impl Backlog {
     pub fn span(&self) -> Option<(Duration, Duration)> {
         let closing = self.closing.as_ref()?;
         let for_crowd = closing.crowds_cutoff(self.last_news, self.unit());
-        Some((closing.began, for_crowd.max(closing.began + self.grace)))
+        Some((closing.began, for_crowd.max(closing.began + self.grace).max(closing.unread_until)))
     }
 
     /// When the oldest submission came that is waited for, if it was in time.
@@ -371,6 +388,18 @@ mod tests {
         assert!(!is_drained(&backlog, 5000));
         backlog.leave(early);
         assert!(is_drained(&backlog, 5000));
+    }
+
+    #[test]
+    fn the_cutoff_waits_until_what_came_in_time_has_been_read_and_for_5_s_at_most() {
+        let cutoff = |lag_ms: u64| {
+            let mut backlog = closing();
+            for now in (0..20_000).step_by(100) {
+                backlog.handle_lag(ms(now).saturating_sub(ms(lag_ms)), ms(now + 100));
+            }
+            backlog.span().unwrap().1
+        };
+        assert_eq!([0, 300, 2_000, 15_000].map(cutoff), [1_000, 1_300, 3_000, 6_000].map(ms));
     }
 
     #[test]

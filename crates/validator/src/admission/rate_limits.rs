@@ -9,6 +9,8 @@ use tollgate_protocol::IpPrefix;
 use super::quota::Quota;
 
 const IN_FLIGHT_BYTES: usize = 768 << 20;
+/// Even seven witnesses in one IP prefix can each fetch half a full block at once.
+const WITNESSES_BYTES: usize = 256 << 20;
 
 /// How much one IP prefix may ask for without paying. Of rows and lookups, all IP prefixes together get
 /// three times as much.
@@ -59,6 +61,8 @@ pub struct ReadLimits {
     pub lookups: Limit<IpPrefix>,
     /// For requests and answers on their way.
     pub memory: Quota,
+    /// The same for witnesses, whom a crowd must not shut out.
+    pub witnesses_memory: Quota,
 }
 
 impl ReadLimits {
@@ -68,6 +72,7 @@ impl ReadLimits {
             rows: limit(rate_limits.rows_per_s),
             lookups: limit(rate_limits.lookups_per_s),
             memory: Quota::new(IN_FLIGHT_BYTES),
+            witnesses_memory: Quota::new(WITNESSES_BYTES),
         }
     }
 }

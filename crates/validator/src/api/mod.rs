@@ -9,4 +9,5 @@ pub mod server;
 pub mod state;
 mod status_metrics;
 pub mod tables;
+mod threads;
 mod usage_metrics;

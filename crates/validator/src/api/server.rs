@@ -12,6 +12,9 @@
 //!
 //! The time that a connection takes comes out of its IP prefix's allowance at a [`CpuLimit`]. Beyond
 //! that it is dropped, and the IP prefix's next ones are not read unless they bring a proof of work.
+//!
+//! Callers are served on [threads] that yield to the log's. A witness that has proved itself shares neither those, nor
+//! the callers' time, nor their memory.
 
 use std::net::IpAddr;
 use std::pin::pin;
@@ -53,8 +56,9 @@ use crate::admission::rate_limits::RateLimits;
 use crate::api::explorer;
 use crate::api::history::RecentTotals;
 use crate::api::json;
-use crate::api::state::{ApiState, REQUEST_BYTES};
+use crate::api::state::{self, ApiState, REQUEST_BYTES};
 use crate::api::status_metrics::StatusMetrics;
+use crate::api::threads::{self, Threads};
 use crate::api::usage_metrics::UsageMetrics;
 use crate::timers;
 use crate::validator::{Status, Validator};
@@ -88,6 +92,7 @@ struct Caller {
     unread: Grant,
     address: IpAddr,
     kept: ConnectionCap,
+    threads: Threads,
 }
 
 /// Runs each of a connection's requests on its CPU account.
@@ -125,6 +130,7 @@ pub async fn serve(
     let unread_answers = Quota::new(UNREAD_BYTES);
     let cpu_limit =
         CpuLimit::new(rate_limits.port_us_per_s.get(), rate_limits.all_port_us_per_s.get());
+    context.spawn(threads::watch_lag(validator.clone()));
     loop {
         match listener.accept().await {
             Ok((mut stream, peer)) => {
@@ -139,7 +145,8 @@ pub async fn serve(
                 let cpu_limit = cpu_limit.clone();
                 let validator = validator.clone();
                 let tls = tls.clone();
-                context.spawn(async move {
+                let threads = Threads::new();
+                context.spawn(threads.clone().serve(async move {
                     validator.context.metrics.connections.inc();
                     let entered = admit(&mut stream, prefix, &cpu_limit, &validator);
                     if let Ok(Some(account)) = timeout(timers::SLOW_CALLER, entered).await {
@@ -149,6 +156,7 @@ pub async fn serve(
                             unread,
                             address: peer.ip(),
                             kept,
+                            threads,
                         };
                         account.run(Box::pin(secure(stream, tls, caller, routes))).await;
 
@@ -156,7 +164,7 @@ pub async fn serve(
                     }
                     validator.context.metrics.connections.dec();
                     drop(grant);
-                });
+                }));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -230,7 +238,7 @@ async fn secure(stream: TcpStream, acceptor: TlsAcceptor, caller: Caller, routes
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     encrypted: Option<Encrypted>,
-    Caller { prefix, account, unread, address, kept }: Caller,
+    Caller { prefix, account, unread, address, kept, threads }: Caller,
     routes: Router,
 ) {
     let routes = TowerToHyperService::new(routes);
@@ -247,6 +255,7 @@ async fn converse(
         request.extensions_mut().insert(encrypted.clone());
         request.extensions_mut().insert(account.clone());
         request.extensions_mut().insert(is_regular.clone());
+        request.extensions_mut().insert(threads.clone());
         let is_head = request.method() == Method::HEAD;
         let unread = unread.clone();
         let account = account.clone();
@@ -320,12 +329,15 @@ async fn until_idle(written_at: &Mutex<Instant>) {
 async fn show(
     State(api): State<ApiState>,
     Extension(to): Extension<IpPrefix>,
+    Extension(account): Extension<CpuAccount>,
+    Extension(threads): Extension<Threads>,
     request: hyper::Request<Body>,
     next: Next,
 ) -> Result<Response, StatusCode> {
     let busy = StatusCode::SERVICE_UNAVAILABLE;
     let _waiting = api.validator.charge_memory(to, REQUEST_BYTES).or(Err(busy))?;
-    let (head, body) = next.run(request).await.into_parts();
+    let page = threads.answer(async move { account.run(next.run(request)).await });
+    let (head, body) = page.await.flatten().ok_or(busy)?.into_parts();
     if head.extensions.get::<Charged>().is_some() {
         return Ok(Response::from_parts(head, body));
     }
@@ -340,15 +352,18 @@ async fn exchange(
     Extension(account): Extension<CpuAccount>,
     Extension(encrypted): Extension<Option<Encrypted>>,
     Extension(is_regular): Extension<IsRegular>,
+    Extension(threads): Extension<Threads>,
     body: Body,
 ) -> Response {
+    let limits = &api.validator.limits;
+    let memory = || if threads.is_witness() { &limits.witnesses_memory } else { &limits.memory };
     let reply = async {
         encrypted.ok_or_else(|| RpcError::Malformed("requests are taken only over TLS".into()))?;
-        let mut waiting = api.validator.charge_memory(from, REQUEST_BYTES)?;
-        let request = timeout(timers::SLOW_CALLER, read(&api, from, body)).await;
-        let ((request, Trailer { is_backup, proof }), memory) =
+        let mut waiting = memory().take(from, REQUEST_BYTES).ok_or(RpcError::Busy)?;
+        let request = timeout(timers::SLOW_CALLER, read(memory().open(from), body)).await;
+        let ((request, Trailer { is_backup, proof }), bytes) =
             request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
-        if !waiting.grow(memory) {
+        if !waiting.grow(bytes) {
             return Err(RpcError::Busy);
         }
         if !matches!(
@@ -364,14 +379,21 @@ async fn exchange(
         if !account.charge(work_elsewhere(&request)) {
             return Err(RpcError::Busy);
         }
-        api.validator
-            .answer_from(request, Requester { address: from, proof, has_paid: false, is_backup })
-            .await
+        let from = Requester { address: from, proof, has_paid: false, is_backup };
+        let validator = api.validator.clone();
+        let account = account.clone();
+        let answer = async move { account.run(validator.answer_from(request, from)).await };
+        threads.answer(answer).await.flatten().unwrap_or(Err(RpcError::Busy))
     };
     let reply: Reply = reply.await;
+    // Only a witness's signed testimony is answered with these.
+    if matches!(reply, Ok(rpc::Response::Extension(_) | rpc::Response::ComingParts(_))) {
+        threads.promote();
+        account.exempt();
+    }
     let malformed = matches!(reply, Err(RpcError::Malformed(_)));
     let status = if malformed { StatusCode::BAD_REQUEST } else { StatusCode::OK };
-    match api.charge(from, rpc::encode(&reply)) {
+    match state::charge(memory(), from, rpc::encode(&reply)) {
         Ok(bytes) => (status, Extension(Charged), bytes).into_response(),
         Err(busy) => (status, rpc::encode(&Reply::Err(busy))).into_response(),
     }
@@ -394,14 +416,9 @@ fn work_elsewhere(request: &Request) -> Duration {
 
 /// Returns the request, and the memory that it holds. Its body is charged as it arrives, so that merely announcing a
 /// large one costs nothing.
-async fn read(
-    api: &ApiState,
-    from: IpPrefix,
-    mut body: Body,
-) -> Result<((Request, Trailer), usize), RpcError> {
+async fn read(mut grant: Grant, mut body: Body) -> Result<((Request, Trailer), usize), RpcError> {
     let malformed = |error: &dyn std::error::Error| RpcError::Malformed(error.to_string());
     let mut bytes = Vec::new();
-    let mut grant = api.validator.charge_memory(from, 0)?;
     while bytes.len() <= rpc::MAX_REQUEST_BYTES
         && let Some(frame) = body.frame().await
     {
@@ -430,6 +447,7 @@ mod tests {
             unread: Quota::new(UNREAD_BYTES).open(prefix),
             address,
             kept: ConnectionCap::new(100),
+            threads: Threads::new(),
         };
         let routes = Router::new().fallback(async || "#".repeat(TABLE_BYTES));
         let (mut near, far) = tokio::io::duplex(1000);

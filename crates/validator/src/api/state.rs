@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tollgate_protocol::IpPrefix;
 use tollgate_protocol::rpc::RpcError;
 
-use crate::admission::quota::Grant;
+use crate::admission::quota::{Grant, Quota};
 use crate::api::history::RecentTotals;
 use crate::validator::Validator;
 
@@ -26,9 +26,14 @@ struct Charged(Vec<u8>, #[expect(dead_code, reason = "it is only held")] Grant);
 impl ApiState {
     /// An answer's bytes, unless the asker already has too many that it is not reading.
     pub fn charge(&self, to: IpPrefix, bytes: Vec<u8>) -> Result<Bytes, RpcError> {
-        let grant = self.validator.charge_memory(to, REQUEST_BYTES + bytes.len())?;
-        Ok(Bytes::from_owner(Charged(bytes, grant)))
+        charge(&self.validator.limits.memory, to, bytes)
     }
+}
+
+/// The same, out of this quota.
+pub fn charge(memory: &Quota, to: IpPrefix, bytes: Vec<u8>) -> Result<Bytes, RpcError> {
+    let grant = memory.take(to, REQUEST_BYTES + bytes.len()).ok_or(RpcError::Busy)?;
+    Ok(Bytes::from_owner(Charged(bytes, grant)))
 }
 
 impl AsRef<[u8]> for Charged {

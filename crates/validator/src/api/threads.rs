@@ -1,0 +1,114 @@
+//! Which threads serve callers.
+//!
+//! Reading a request costs about as much as serving it, and late answers bring more requests. A server that reads
+//! first therefore ends up doing nothing else (receive livelock: Mogul and Ramakrishnan, 1997). So connections are
+//! served on threads of their own, which yield to the log's. What those do not get to stays in the sockets.
+//!
+//! - A request that has to wait goes on among the log's threads. Work that has begun is thus finished first, and a
+//!   fair lock, such as the ledger's, is never handed to a task that queues behind callers.
+//! - A witness's connection moves there for good, since every acknowledgement waits for it.
+//! - An epoch's grace [waits](watch_lag) for claims that are still in the sockets.
+//!
+//! `journal/callers-last.md` has the runs.
+
+use std::future::poll_fn;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
+use std::task::Poll;
+use std::time::Duration;
+
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::validator::Validator;
+
+const NICENESS: i32 = 5;
+const LAG_POLL: Duration = Duration::from_millis(40);
+/// Polling alone makes it look like twice [`LAG_POLL`]. A relay's last copy leaves 200 ms before the cutoff.
+const IGNORED_LAG: Duration = Duration::from_millis(150);
+
+/// It is never shut down, since requests that have moved on still use its timers.
+static PORT: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_multi_thread();
+    let n = std::env::var("TG_NICE").map_or(NICENESS, |it| it.parse().unwrap());
+    builder.thread_name("port").on_thread_start(move || tollgate_engine::lower_priority(n));
+    builder.enable_all().build().expect("threads can be started")
+});
+
+/// Where one connection is served. Clones share it.
+#[derive(Clone)]
+pub struct Threads {
+    log: Handle,
+    is_witness: Arc<AtomicBool>,
+}
+
+impl Threads {
+    /// For a new connection. The caller must be on the log's threads.
+    pub fn new() -> Self {
+        Self { log: Handle::current(), is_witness: Arc::default() }
+    }
+
+    /// Runs the connection's own task.
+    pub async fn serve(self, connection: impl Future<Output = ()> + Send + 'static) {
+        let mut connection = Box::pin(connection);
+        let until_promoted = async move {
+            let has_ended = poll_fn(|cx| match self.is_witness() {
+                true => Poll::Ready(false),
+                false => connection.as_mut().poll(cx).map(|()| true),
+            });
+            (!has_ended.await).then_some(connection)
+        };
+        if let Ok(Some(rest)) = AbortOnDropHandle::new(PORT.spawn(until_promoted)).await {
+            rest.await;
+        }
+    }
+
+    /// Begins an answer here, and finishes it on the log's threads if it has to wait. It is `None` if those have ended.
+    pub async fn answer<T: Send + 'static>(
+        &self,
+        answer: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        let mut answer = Box::pin(answer);
+        match futures::poll!(&mut answer) {
+            Poll::Ready(answer) => Some(answer),
+            Poll::Pending => AbortOnDropHandle::new(self.log.spawn(answer)).await.ok(),
+        }
+    }
+
+    /// The caller has proved to be a witness.
+    pub fn promote(&self) {
+        self.is_witness.store(true, Relaxed);
+    }
+
+    pub fn is_witness(&self) -> bool {
+        self.is_witness.load(Relaxed)
+    }
+}
+
+/// Tells the grace whenever callers' sockets are read late.
+pub async fn watch_lag(validator: Arc<Validator>) {
+    let Validator { context, admission, .. } = &*validator;
+    let mut read_until = context.now();
+    loop {
+        let began = context.now();
+        // A request queues twice: as its connection's task, and then as its own.
+        let lap = tokio::spawn(async {
+            PORT.spawn(async {}).await.ok();
+            PORT.spawn(async {}).await.ok();
+        });
+        loop {
+            context.host.sleep(LAG_POLL).await;
+            let has_lapped = lap.is_finished();
+            if has_lapped {
+                read_until = began;
+            }
+            let now = context.now();
+            if now > read_until + IGNORED_LAG {
+                admission.backlog(|backlog| backlog.handle_lag(read_until, now + 2 * LAG_POLL));
+            }
+            if has_lapped {
+                break;
+            }
+        }
+    }
+}
