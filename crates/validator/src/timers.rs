@@ -9,8 +9,12 @@ use tollgate_protocol::rpc;
 
 // Callers.
 
-/// The longest that a request is held for its answer.
-const HELD_REQUEST: Duration = Duration::from_millis(rpc::WAIT_MS);
+/// How long any request may wait for its answer.
+pub const HELD_REQUEST: Duration = Duration::from_millis(rpc::WAIT_MS);
+/// One that is held beyond that is looked at again this often.
+pub const HOLD_STEP: Duration = Duration::from_secs(5);
+/// Callers give up after 30 s, and then take the validator for dead.
+pub const LONGEST_HOLD: Duration = Duration::from_secs(25);
 /// For a connection's first request, and for any request's body.
 pub const SLOW_CALLER: Duration = Duration::from_secs(10);
 /// A connection that asks nothing for this long is closed. Relays announce themselves more often.

@@ -35,6 +35,11 @@ impl Quota {
         self.0.lock().capacity = capacity;
     }
 
+    /// How much there is.
+    pub fn capacity(&self) -> usize {
+        self.0.lock().capacity
+    }
+
     /// How much is held.
     pub fn used(&self) -> usize {
         self.0.lock().used

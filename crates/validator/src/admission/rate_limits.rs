@@ -9,6 +9,8 @@ use tollgate_protocol::IpPrefix;
 use super::quota::Quota;
 
 const IN_FLIGHT_BYTES: usize = 768 << 20;
+/// For 130,000 of them.
+const REFUSALS_BYTES: usize = 256 << 20;
 /// Even seven witnesses in one IP prefix can each fetch half a full block at once.
 const WITNESSES_BYTES: usize = 256 << 20;
 
@@ -63,6 +65,8 @@ pub struct ReadLimits {
     pub memory: Quota,
     /// The same for witnesses, whom a crowd must not shut out.
     pub witnesses_memory: Quota,
+    /// For refusals that are held back.
+    pub refusals: Quota,
 }
 
 impl ReadLimits {
@@ -73,6 +77,7 @@ impl ReadLimits {
             lookups: limit(rate_limits.lookups_per_s),
             memory: Quota::new(IN_FLIGHT_BYTES),
             witnesses_memory: Quota::new(WITNESSES_BYTES),
+            refusals: Quota::new(REFUSALS_BYTES),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 pub mod explorer;
 pub mod history;
+mod holding;
 pub mod json;
 pub mod linearizable;
 pub mod rpc;

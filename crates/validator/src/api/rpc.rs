@@ -20,6 +20,7 @@ use crate::recovery::phase::Service;
 use crate::signing::deals;
 use crate::storage::epoch::Listed;
 use crate::storage::epoch_files::Summary;
+use crate::timers;
 use crate::validator::Validator;
 
 impl Validator {
@@ -28,6 +29,7 @@ impl Validator {
         self.answer_from(
             request,
             Requester { address: from, proof: None, has_paid: false, is_backup: false },
+            || false,
         )
         .await
     }
@@ -37,22 +39,28 @@ impl Validator {
         self.answer_from(
             request,
             Requester { address: from, proof: None, has_paid: false, is_backup: true },
+            || false,
         )
         .await
     }
 
-    /// The same, for a request that may have come with a proof of work.
+    /// The same, for a request that may have come with a proof of work. It is [held](super::holding) longer while
+    /// `may_hold_on` says so.
     pub(crate) fn answer_from(
         &self,
         request: Request,
         from: Requester,
+        may_hold_on: impl Fn() -> bool,
     ) -> impl Future<Output = Reply> {
         // Not within the future, which would then hold the request twice.
         let service = service(&request);
-        let can_serve = self.standing().serves(service)
+        self.answer_if(self.can_serve(service), request, from, may_hold_on)
+    }
+
+    fn can_serve(&self, service: Service) -> bool {
+        self.standing().serves(service)
             && !self.context.stop.is_cancelled()
-            && (matches!(service, Service::Recovery) || !self.is_outrun());
-        self.answer_if(can_serve, request, from)
+            && (matches!(service, Service::Recovery) || !self.is_outrun())
     }
 
     /// Whether a quorum is getting through a busy log faster than this validator. Its callers are then better off
@@ -64,21 +72,38 @@ impl Validator {
         status.finalized > status.acknowledged + MOST_BLOCKS && self.mempool.is_busy()
     }
 
-    async fn answer_if(&self, can_serve: bool, request: Request, from: Requester) -> Reply {
-        let context = &self.context;
-        let limit = Duration::from_millis(rpc::WAIT_MS);
+    async fn answer_if(&self, can_serve: bool, request: Request, from: Requester, may_hold_on: impl Fn() -> bool) -> Reply {
         // Every relay has a request waiting at an epoch's end, so the larger, rarer kinds are boxed.
         let reply = match request {
-            Request::ShowValidators(list) => Some(self.list_signer.see(&list)),
-            _ if !can_serve => Some(Err(RpcError::CatchingUp)),
+            Request::ShowValidators(list) => self.list_signer.see(&list),
+            _ if !can_serve => Err(RpcError::CatchingUp),
             Request::Sealed(sealed) => {
-                context.host.within(limit, Box::pin(self.open(sealed, from))).await
+                self.hold(Box::pin(self.open(sealed, from)).as_mut(), may_hold_on).await
             }
-            _ => context.host.within(limit, pin!(self.dispatch(request, from))).await,
+            _ => self.hold(pin!(self.dispatch(request, from)), may_hold_on).await,
         };
-        let reply = reply.unwrap_or(Err(RpcError::NotYet));
-        context.metrics.answered(&reply);
+        self.context.metrics.answered(&reply);
         reply
+    }
+
+    async fn hold(
+        &self,
+        mut answer: Pin<&mut impl Future<Output = Reply>>,
+        may_hold_on: impl Fn() -> bool,
+    ) -> Reply {
+        let last = self.context.now() + timers::LONGEST_HOLD;
+        let mut step = timers::HELD_REQUEST;
+        loop {
+            if let Some(reply) = self.context.host.within(step, answer.as_mut()).await {
+                return reply;
+            }
+            step = timers::HOLD_STEP.min(last.saturating_sub(self.context.now()));
+            if step.is_zero() || !may_hold_on() {
+                return Err(RpcError::NotYet);
+            } else if !self.can_serve(Service::Ledger) {
+                return Err(RpcError::CatchingUp);
+            }
+        }
     }
 
     /// Sends a caller elsewhere as soon as this validator abstains from the grace of an epoch that concerns it.
@@ -520,7 +545,7 @@ mod tests {
 
     #[test]
     fn a_waiting_request_takes_no_more_memory_than_it_is_charged() {
-        fn size<'a, Answer>(_: impl Fn(&'a Validator, Request, Requester) -> Answer) -> usize {
+        fn size<'a, Answer>(_: impl Fn(&'a Validator, Request, Requester, fn() -> bool) -> Answer) -> usize {
             size_of::<Answer>()
         }
         let bytes = size(Validator::answer_from);

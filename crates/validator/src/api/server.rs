@@ -43,6 +43,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectWriter;
+use tokio_util::sync::CancellationToken;
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_limit::cpu::{ChargedReader, CpuAccount, CpuLimit};
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError, Trailer};
@@ -55,6 +56,7 @@ use crate::admission::quota::{Grant, Quota};
 use crate::admission::rate_limits::RateLimits;
 use crate::api::explorer;
 use crate::api::history::RecentTotals;
+use crate::api::holding::Patience;
 use crate::api::json;
 use crate::api::state::{self, ApiState, REQUEST_BYTES};
 use crate::api::status_metrics::StatusMetrics;
@@ -81,9 +83,16 @@ pub(super) struct Charged;
 #[derive(Clone)]
 struct Encrypted;
 
-/// Whether a connection has asked for anything but what relays ask of every validator.
-#[derive(Clone, Default)]
-struct IsRegular(Arc<AtomicBool>);
+/// What a connection's requests and its own task know of each other.
+#[derive(Default)]
+struct Conversation {
+    /// It has asked for something besides what relays ask of every validator.
+    is_regular: AtomicBool,
+    /// It has asked for something that waits for the log. A witness never does, so it hears at once of a refusal.
+    has_waited: AtomicBool,
+    /// It is being closed, and its requests are held no longer.
+    evicted: CancellationToken,
+}
 
 /// Who is at the other end of a connection, and what is charged to it.
 struct Caller {
@@ -246,7 +255,7 @@ async fn converse(
     let written_at = Arc::new(Mutex::new(Instant::now()));
     let noted = written_at.clone();
     let stream = InspectWriter::new(stream, move |_| *noted.lock() = Instant::now());
-    let is_regular = IsRegular::default();
+    let conversation = Arc::new(Conversation::default());
     let unread = Arc::new(Mutex::new(unread));
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         asked.notify_one();
@@ -254,7 +263,7 @@ async fn converse(
         request.extensions_mut().insert(prefix);
         request.extensions_mut().insert(encrypted.clone());
         request.extensions_mut().insert(account.clone());
-        request.extensions_mut().insert(is_regular.clone());
+        request.extensions_mut().insert(conversation.clone());
         request.extensions_mut().insert(threads.clone());
         let is_head = request.method() == Method::HEAD;
         let unread = unread.clone();
@@ -286,7 +295,7 @@ async fn converse(
             let next_request = async {
                 if timeout(ANNOUNCING, asked.notified()).await.is_err() {
                     // Three quarters of the sockets may be kept, so this is half of them.
-                    if !is_regular.0.load(Relaxed) && 3 * kept.present() > 2 * kept.capacity() {
+                    if !conversation.is_regular.load(Relaxed) && 3 * kept.present() > 2 * kept.capacity() {
                         return None;
                     }
                     asked.notified().await;
@@ -312,6 +321,7 @@ async fn converse(
     if is_evicted {
         // A GOAWAY (RFC 9113, section 6.8) loses no request, even one that is already on its way.
         connection.as_mut().graceful_shutdown();
+        conversation.evicted.cancel();
         let _ = timeout(timers::LINGER, connection).await;
     }
 }
@@ -351,10 +361,11 @@ async fn exchange(
     Extension(from): Extension<IpPrefix>,
     Extension(account): Extension<CpuAccount>,
     Extension(encrypted): Extension<Option<Encrypted>>,
-    Extension(is_regular): Extension<IsRegular>,
+    Extension(conversation): Extension<Arc<Conversation>>,
     Extension(threads): Extension<Threads>,
     body: Body,
 ) -> Response {
+    let arrived = api.validator.context.now();
     let limits = &api.validator.limits;
     let memory = || if threads.is_witness() { &limits.witnesses_memory } else { &limits.memory };
     let reply = async {
@@ -374,18 +385,29 @@ async fn exchange(
                 | Request::Heartbeat(_)
                 | Request::Validators
         ) {
-            is_regular.0.store(true, Relaxed);
+            conversation.is_regular.store(true, Relaxed);
         }
+        let patience = Patience::of(&request);
+        conversation.has_waited.fetch_or(patience != Patience::None, Relaxed);
         if !account.charge(work_elsewhere(&request)) {
             return Err(RpcError::Busy);
         }
         let from = Requester { address: from, proof, has_paid: false, is_backup };
         let validator = api.validator.clone();
         let account = account.clone();
-        let answer = async move { account.run(validator.answer_from(request, from)).await };
+        let evicted = conversation.evicted.clone();
+        let answer = async move {
+            let may_hold_on = || !evicted.is_cancelled() && validator.may_hold_on(patience);
+            account.run(pin!(validator.answer_from(request, from, may_hold_on))).await
+        };
         threads.answer(answer).await.flatten().unwrap_or(Err(RpcError::Busy))
     };
-    let reply: Reply = reply.await;
+    // What it takes is given back before a refusal is held.
+    let reply: Reply = Box::pin(reply).await;
+    if reply.is_err() && conversation.has_waited.load(Relaxed) {
+        let held = Box::pin(api.validator.hold_refusal(&reply, from, arrived));
+        conversation.evicted.run_until_cancelled(held).await;
+    }
     // Only a witness's signed testimony is answered with these.
     if matches!(reply, Ok(rpc::Response::Extension(_) | rpc::Response::ComingParts(_))) {
         threads.promote();
