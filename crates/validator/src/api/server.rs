@@ -142,12 +142,13 @@ pub async fn serve(
     context.spawn(threads::watch_lag(validator.clone()));
     loop {
         match listener.accept().await {
-            Ok((mut stream, peer)) => {
+            Ok((stream, peer)) => {
                 let prefix = IpPrefix::of(peer.ip());
                 let Some(grant) = connections.take(prefix, 1) else {
                     context.metrics.refused_connections.inc();
                     continue;
                 };
+                let Ok(stream) = stream.into_std() else { continue };
                 let unread = unread_answers.open(prefix);
                 let routes = routes.clone();
                 let kept = kept.clone();
@@ -156,6 +157,8 @@ pub async fn serve(
                 let tls = tls.clone();
                 let threads = Threads::new();
                 context.spawn(threads.clone().serve(async move {
+                    // Only now, so that what arrives does not wake the log's threads.
+                    let Ok(mut stream) = TcpStream::from_std(stream) else { return };
                     validator.context.metrics.connections.inc();
                     let entered = admit(&mut stream, prefix, &cpu_limit, &validator);
                     if let Ok(Some(account)) = timeout(timers::SLOW_CALLER, entered).await {
@@ -346,7 +349,7 @@ async fn show(
 ) -> Result<Response, StatusCode> {
     let busy = StatusCode::SERVICE_UNAVAILABLE;
     let _waiting = api.validator.charge_memory(to, REQUEST_BYTES).or(Err(busy))?;
-    let page = threads.answer(async move { account.run(next.run(request)).await });
+    let page = threads.answer(Box::pin(async move { account.run(pin!(next.run(request))).await }));
     let (head, body) = page.await.flatten().ok_or(busy)?.into_parts();
     if head.extensions.get::<Charged>().is_some() {
         return Ok(Response::from_parts(head, body));
@@ -400,7 +403,7 @@ async fn exchange(
             let may_hold_on = || !evicted.is_cancelled() && validator.may_hold_on(patience);
             account.run(pin!(validator.answer_from(request, from, may_hold_on))).await
         };
-        threads.answer(answer).await.flatten().unwrap_or(Err(RpcError::Busy))
+        threads.answer(Box::pin(answer)).await.flatten().unwrap_or(Err(RpcError::Busy))
     };
     // What it takes is given back before a refusal is held.
     let reply: Reply = Box::pin(reply).await;

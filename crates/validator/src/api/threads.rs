@@ -12,12 +12,16 @@
 //! `journal/callers-last.md` has the runs.
 
 use std::future::poll_fn;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock};
-use std::task::Poll;
+use std::task::{Context, Poll, Wake};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::validator::Validator;
@@ -41,6 +45,17 @@ pub struct Threads {
     log: Handle,
     is_witness: Arc<AtomicBool>,
 }
+
+/// A request that waits. It becomes one of the log's tasks only when it is woken, which is usually from there and with
+/// many others. To move each at once took a context switch.
+struct Parked {
+    log: Handle,
+    task: Mutex<Option<BoxFuture<'static, ()>>>,
+    is_woken: AtomicBool,
+}
+
+/// Drops a request that is still parked.
+struct Unpark(Arc<Parked>);
 
 impl Threads {
     /// For a new connection. The caller must be on the log's threads.
@@ -66,13 +81,27 @@ impl Threads {
     /// Begins an answer here, and finishes it on the log's threads if it has to wait. It is `None` if those have ended.
     pub async fn answer<T: Send + 'static>(
         &self,
-        answer: impl Future<Output = T> + Send + 'static,
+        answer: Pin<Box<impl Future<Output = T> + Send + 'static>>,
     ) -> Option<T> {
-        let mut answer = Box::pin(answer);
-        match futures::poll!(&mut answer) {
-            Poll::Ready(answer) => Some(answer),
-            Poll::Pending => AbortOnDropHandle::new(self.log.spawn(answer)).await.ok(),
+        let (mut reply, mut replied) = oneshot::channel();
+        let mut task = Box::pin(async move {
+            tokio::select! {
+                biased;
+                answer = answer => drop(reply.send(answer)),
+                () = reply.closed() => {}
+            }
+        });
+        let parked =
+            Arc::new(Parked { log: self.log.clone(), task: Mutex::default(), is_woken: false.into() });
+        if task.as_mut().poll(&mut Context::from_waker(&parked.clone().into())).is_pending() {
+            *parked.task.lock() = Some(task);
+            if parked.is_woken.load(SeqCst) {
+                parked.wake_by_ref();
+            }
         }
+        // Declared last, so that a request whose caller has gone is dropped here and not woken.
+        let _unpark = Unpark(parked);
+        (&mut replied).await.ok()
     }
 
     /// The caller has proved to be a witness.
@@ -85,7 +114,24 @@ impl Threads {
     }
 }
 
-/// Tells the grace whenever callers' sockets are read late.
+impl Wake for Parked {
+    fn wake(self: Arc<Self>) {
+        self.is_woken.store(true, SeqCst);
+        let task = self.task.lock().take();
+        if let Some(task) = task {
+            self.log.spawn(task);
+        }
+    }
+}
+
+impl Drop for Unpark {
+    fn drop(&mut self) {
+        let task = self.0.task.lock().take();
+        drop(task);
+    }
+}
+
+/// Tells admission whenever callers' sockets are read late.
 pub async fn watch_lag(validator: Arc<Validator>) {
     let Validator { context, admission, .. } = &*validator;
     let mut read_until = context.now();
@@ -104,7 +150,7 @@ pub async fn watch_lag(validator: Arc<Validator>) {
             }
             let now = context.now();
             if now > read_until + IGNORED_LAG {
-                admission.backlog(|backlog| backlog.handle_lag(read_until, now + 2 * LAG_POLL));
+                admission.handle_lag(read_until, now + 2 * LAG_POLL);
             }
             if has_lapped {
                 break;
