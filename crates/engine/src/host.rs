@@ -95,7 +95,7 @@ pub struct TokioHost {
     started: Instant,
     /// Blocking work holds this for reading.
     blocking: Arc<RwLock<()>>,
-    pools: Arc<Pools>,
+    pools: Pools,
 }
 
 impl TokioHost {
@@ -108,7 +108,7 @@ impl TokioHost {
             runtime: Handle::current(),
             started: Instant::now(),
             blocking: Arc::default(),
-            pools: Arc::default(),
+            pools: Pools::default(),
         })
     }
 
@@ -116,15 +116,6 @@ impl TokioHost {
     /// stop its work, which could still write to a folder that has changed hands.
     pub async fn shut_down(&self) {
         std::mem::forget(self.blocking.write().await);
-    }
-
-    /// Does something that may start a thread, from a thread whose priority that one can inherit.
-    fn at_full_priority(&self, start: impl FnOnce() + Send + 'static) {
-        if pools::IS_LOWERED.get() {
-            self.runtime.spawn(async { start() });
-        } else {
-            start();
-        }
     }
 }
 
@@ -154,23 +145,17 @@ impl Host for TokioHost {
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         let Ok(running) = self.blocking.clone().try_read_owned() else { return };
-        let runtime = self.runtime.clone();
-        self.at_full_priority(move || {
-            runtime.spawn_blocking(move || {
-                work();
-                drop(running);
-            });
+        self.runtime.spawn_blocking(move || {
+            work();
+            drop(running);
         });
     }
 
     fn spawn_at(&self, priority: Priority, work: Box<dyn FnOnce() + Send>) {
         let Ok(running) = self.blocking.clone().try_read_owned() else { return };
-        let pools = self.pools.clone();
-        self.at_full_priority(move || {
-            pools.spawn(priority, move || {
-                work();
-                drop(running);
-            });
+        self.pools.spawn(priority, move || {
+            work();
+            drop(running);
         });
     }
 

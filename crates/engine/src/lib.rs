@@ -50,7 +50,7 @@ pub use handle::{Engine, Inbox, Log, Standstill, Status};
 pub use host::{Host, TokioHost};
 pub use keys::{Approver, BadFounding, Ceremony, CeremonyError, Founded, Founding};
 pub use net::{MAX_MESSAGE_BYTES, MAX_SOCKETS};
-pub use pools::{Priority, ledger_pool, lower_priority};
+pub use pools::{Priority, ledger_pool};
 pub use replay::{FinalBlock, Replay};
 pub use runner::{is_of_another_format, start, stored_blocks};
 pub use signing::BadNotes;

@@ -3,18 +3,12 @@
 //! Signatures can keep every core busy, and the ledger has one thread that every payout waits for. Among equals it
 //! would get a fraction of a core, just when it needs all of one. So the others yield to it.
 
-use std::cell::Cell;
 use std::sync::OnceLock;
 
 use tokio::runtime::Runtime;
 
 /// More would hardly shorten the ledger's parallel steps, which take a few milliseconds.
 const MAX_LEDGER_THREADS: usize = 8;
-
-thread_local! {
-    /// Whether this thread has lowered its priority. Any that it starts inherits that, for good.
-    pub(crate) static IS_LOWERED: Cell<bool> = const { Cell::new(false) };
-}
 
 /// Who gets a core first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,9 +84,8 @@ pub fn ledger_pool() -> rayon::ThreadPool {
     pool.thread_name(|_| "ledger".into()).build().expect("threads can be started")
 }
 
-/// Has the calling thread yield to others. Only on Linux is niceness a thread's own.
-pub fn lower_priority(niceness: i32) {
-    IS_LOWERED.set(true);
+/// Only on Linux is niceness a thread's own.
+fn lower_priority(niceness: i32) {
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::process::nice(niceness) {
         tracing::debug!(%error, "a thread keeps its priority");
@@ -132,17 +125,5 @@ mod tests {
             assert!(HashSet::<_>::from_iter(ran).len() <= cores() + 2);
         }
         assert_eq!(niceness(), own);
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    async fn threads_do_not_inherit_the_low_priority_of_one_that_gives_them_work() {
-        let host: Arc<dyn Host> = TokioHost::current();
-        let lowly = std::thread::spawn(move || {
-            lower_priority(3);
-            futures::executor::block_on(async {
-                [host.compute(niceness).await, host.compute_at(Priority::Checks, niceness).await]
-            })
-        });
-        assert_eq!(lowly.join().unwrap(), [niceness(), (niceness() + 5).min(19)]);
     }
 }

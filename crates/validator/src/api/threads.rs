@@ -1,15 +1,18 @@
 //! Which threads serve callers.
 //!
-//! Reading a request costs about as much as serving it, and late answers bring more requests. A server that reads
-//! first therefore ends up doing nothing else (receive livelock: Mogul and Ramakrishnan, 1997). So connections are
-//! served on threads of their own, which yield to the log's. What those do not get to stays in the sockets.
+//! Tokio runs tasks in turn, so among a crowd's requests each step of the log would wait for all of them. Connections
+//! are therefore served on threads of their own. Those are half as many as the cores, which leaves the other half to
+//! the log and its checks. What they do not get to stays in the sockets.
+//!
+//! Their priority is no lower than the log's. That halved what was carried in overload, since a socket cannot put
+//! claims first, recognise a copy or drop what its caller has given up, as admission's queues do.
 //!
 //! - A request that has to wait goes on among the log's threads. Work that has begun is thus finished first, and a
 //!   fair lock, such as the ledger's, is never handed to a task that queues behind callers.
 //! - A witness's connection moves there for good, since every acknowledgement waits for it.
 //! - An epoch's grace [waits](watch_lag) for claims that are still in the sockets.
 //!
-//! `journal/callers-last.md` has the runs.
+//! `journal/port-apart.md` has the runs.
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -26,16 +29,15 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::validator::Validator;
 
-const NICENESS: i32 = 5;
 const LAG_POLL: Duration = Duration::from_millis(40);
 /// Polling alone makes it look like twice [`LAG_POLL`]. A relay's last copy leaves 200 ms before the cutoff.
 const IGNORED_LAG: Duration = Duration::from_millis(150);
 
 /// It is never shut down, since requests that have moved on still use its timers.
 static PORT: LazyLock<Runtime> = LazyLock::new(|| {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut builder = Builder::new_multi_thread();
-    let n = std::env::var("TG_NICE").map_or(NICENESS, |it| it.parse().unwrap());
-    builder.thread_name("port").on_thread_start(move || tollgate_engine::lower_priority(n));
+    builder.worker_threads(cores.div_ceil(2)).thread_name("port");
     builder.enable_all().build().expect("threads can be started")
 });
 
@@ -91,8 +93,11 @@ impl Threads {
                 () = reply.closed() => {}
             }
         });
-        let parked =
-            Arc::new(Parked { log: self.log.clone(), task: Mutex::default(), is_woken: false.into() });
+        let parked = Arc::new(Parked {
+            log: self.log.clone(),
+            task: Mutex::default(),
+            is_woken: false.into(),
+        });
         if task.as_mut().poll(&mut Context::from_waker(&parked.clone().into())).is_pending() {
             *parked.task.lock() = Some(task);
             if parked.is_woken.load(SeqCst) {
