@@ -9,7 +9,7 @@ use tollgate_protocol::IpPrefix;
 use super::quota::Quota;
 
 const IN_FLIGHT_BYTES: usize = 768 << 20;
-/// For 130,000 of them.
+/// For 87,000 of them.
 const REFUSALS_BYTES: usize = 256 << 20;
 /// Even seven witnesses in one IP prefix can each fetch half a full block at once.
 const WITNESSES_BYTES: usize = 256 << 20;

@@ -1,8 +1,8 @@
 //! How long a request is held for its answer.
 //!
 //! A caller who is told "not yet" asks again, and one who is told nothing waits for 30 s. Waiting costs only memory. So
-//! a request that would be repeated is held beyond [`WAIT_MS`](tollgate_protocol::rpc::WAIT_MS), and while a crowd waits for a halted log, so is a refusal.
-//! A validator that is cut off holds them too, since it cannot know. Its silence makes callers hedge.
+//! a request that would be repeated is held beyond [`timers::HELD_REQUEST`]. While a crowd waits for a halted log, so
+//! is a refusal. A validator that is cut off holds them too, since it cannot know. Its silence makes callers hedge.
 
 use std::time::Duration;
 
@@ -14,9 +14,9 @@ use crate::timers;
 use crate::validator::Validator;
 
 /// About 1,000 requests. Fewer callers may as well hear soon that the ledger has stopped.
-const CROWD_BYTES: usize = 4 << 20;
-/// What a stream and its task take, with no request.
-const REFUSAL_BYTES: usize = 2048;
+const CROWD_BYTES: usize = 8 << 20;
+/// What a stream and its task take, with no request: 2,500 were measured.
+const REFUSAL_BYTES: usize = 3072;
 
 /// Whether a request waits for the log, and who sends it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,11 +44,11 @@ impl Patience {
 }
 
 impl Validator {
-    /// Whether a request that has had its usual time is to wait on. Half of the memory is left for new ones.
+    /// Whether a request that has had its usual time is to wait on. A quarter of the memory is left for new ones.
     pub(super) fn may_hold_on(&self, patience: Patience) -> bool {
         let is_wanted =
             patience == Patience::Node || (patience == Patience::User && self.is_crowded());
-        is_wanted && self.limits.memory.used() <= self.limits.memory.capacity() / 2
+        is_wanted && self.limits.memory.used() <= self.limits.memory.capacity() * 3 / 4
     }
 
     /// If a crowd waits for a halted log, holds back a refusal until a block comes, or its request's time is up.

@@ -72,7 +72,13 @@ impl Validator {
         status.finalized > status.acknowledged + MOST_BLOCKS && self.mempool.is_busy()
     }
 
-    async fn answer_if(&self, can_serve: bool, request: Request, from: Requester, may_hold_on: impl Fn() -> bool) -> Reply {
+    async fn answer_if(
+        &self,
+        can_serve: bool,
+        request: Request,
+        from: Requester,
+        may_hold_on: impl Fn() -> bool,
+    ) -> Reply {
         // Every relay has a request waiting at an epoch's end, so the larger, rarer kinds are boxed.
         let reply = match request {
             Request::ShowValidators(list) => self.list_signer.see(&list),
@@ -545,7 +551,9 @@ mod tests {
 
     #[test]
     fn a_waiting_request_takes_no_more_memory_than_it_is_charged() {
-        fn size<'a, Answer>(_: impl Fn(&'a Validator, Request, Requester, fn() -> bool) -> Answer) -> usize {
+        fn size<'a, Answer>(
+            _: impl Fn(&'a Validator, Request, Requester, fn() -> bool) -> Answer,
+        ) -> usize {
             size_of::<Answer>()
         }
         let bytes = size(Validator::answer_from);

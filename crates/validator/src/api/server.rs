@@ -13,7 +13,7 @@
 //! The time that a connection takes comes out of its IP prefix's allowance at a [`CpuLimit`]. Beyond
 //! that it is dropped, and the IP prefix's next ones are not read unless they bring a proof of work.
 //!
-//! Callers are served on [threads] that yield to the log's. A witness that has proved itself shares neither those, nor
+//! Callers are served on [threads] of their own. A witness that has proved itself shares neither those, nor
 //! the callers' time, nor their memory.
 
 use std::net::IpAddr;
@@ -70,6 +70,8 @@ const RESERVED_FILES: u64 = tollgate_engine::MAX_SOCKETS as u64 + 1024;
 const UNREAD_BYTES: usize = 128 << 20;
 /// What HTTP/2 keeps of a short answer that is not being read.
 const SHORT_ANSWER_BYTES: usize = 2048;
+/// What a waiting request's stream and tasks take, besides [`REQUEST_BYTES`]: 4,300 were measured.
+const STREAM_BYTES: usize = 4608;
 /// The longest pause within one round of a relay's announcing.
 const ANNOUNCING: Duration = Duration::from_secs(4);
 /// What the directory's threads take for a signature.
@@ -111,6 +113,7 @@ struct Spawner(CpuAccount);
 impl<Task: Future<Output = ()> + Send + 'static> Executor<Task> for Spawner {
     fn execute(&self, task: Task) {
         let account = self.0.clone();
+        let task = Box::pin(task);
         tokio::spawn(async move { account.run(task).await });
     }
 }
@@ -202,7 +205,8 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
     let api = ApiState { validator: validator.clone(), history };
     let pages = json::routes().merge(explorer::routes()).with_state(api.clone()).merge(common);
     let pages = pages.route_layer(middleware::from_fn_with_state(api.clone(), show));
-    tollgate_web::guard(pages.route(rpc::PATH, post(exchange).with_state(api)), Audience::Public)
+    // The guard is against browsers, which cannot make this TLS connection. It would add to every held request.
+    tollgate_web::guard(pages, Audience::Public).route(rpc::PATH, post(exchange).with_state(api))
 }
 
 /// Lets a caller in on its address's allowance, or for a proof of work. [`Challenge`] has the protocol.
@@ -298,7 +302,9 @@ async fn converse(
             let next_request = async {
                 if timeout(ANNOUNCING, asked.notified()).await.is_err() {
                     // Three quarters of the sockets may be kept, so this is half of them.
-                    if !conversation.is_regular.load(Relaxed) && 3 * kept.present() > 2 * kept.capacity() {
+                    if !conversation.is_regular.load(Relaxed)
+                        && 3 * kept.present() > 2 * kept.capacity()
+                    {
                         return None;
                     }
                     asked.notified().await;
@@ -373,7 +379,8 @@ async fn exchange(
     let memory = || if threads.is_witness() { &limits.witnesses_memory } else { &limits.memory };
     let reply = async {
         encrypted.ok_or_else(|| RpcError::Malformed("requests are taken only over TLS".into()))?;
-        let mut waiting = memory().take(from, REQUEST_BYTES).ok_or(RpcError::Busy)?;
+        let mut waiting =
+            memory().take(from, STREAM_BYTES + REQUEST_BYTES).ok_or(RpcError::Busy)?;
         let request = timeout(timers::SLOW_CALLER, read(memory().open(from), body)).await;
         let ((request, Trailer { is_backup, proof }), bytes) =
             request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
