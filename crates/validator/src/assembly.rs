@@ -207,6 +207,7 @@ impl Validator {
             blocking: Blocking::start(context.clone(), peers.clone(), mirrors),
             usage: Usage::start(context.clone()),
             limits: ReadLimits::new(rate_limits),
+            rush: Default::default(),
             context: context.clone(),
             endpoints,
             peers,

@@ -14,6 +14,7 @@ use crate::admission::grace::Grace;
 use crate::admission::rate_limits::ReadLimits;
 use crate::admission::read_barrier::ReadBarrier;
 use crate::admission::service::Admission;
+use crate::api::rush::Rush;
 use crate::context::Context;
 use crate::execution::beacon::Draws;
 use crate::execution::write_off::WriteOffs;
@@ -60,6 +61,7 @@ pub struct Validator {
     pub(crate) mint: Arc<Mint>,
     pub(crate) barrier: Arc<ReadBarrier>,
     pub(crate) limits: ReadLimits,
+    pub(crate) rush: Rush,
 }
 
 /// How a validator is doing.

@@ -6,6 +6,7 @@ mod holding;
 pub mod json;
 pub mod linearizable;
 pub mod rpc;
+pub mod rush;
 pub mod server;
 pub mod state;
 mod status_metrics;

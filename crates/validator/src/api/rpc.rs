@@ -175,6 +175,9 @@ impl Validator {
 
     async fn dispatch(&self, request: Request, origin: Requester) -> Reply {
         let from = origin.address;
+        if let Some(epoch) = self.rush_for(&request) {
+            Box::pin(self.wait_out_rush(epoch, origin.is_backup)).await;
+        }
         if let Request::Discover(_) | Request::Inquire(_) = request {
             self.admission.charge(Category::Directory, origin, request.cost_us())?;
         }

@@ -15,8 +15,8 @@ use tollgate_engine::simulation::{NetworkFaults, Simulation};
 use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::{
-    AccountTx, Action, Amount, Digest, Epoch, IpPrefix, Params, Query, Signed, Transaction,
-    TxResult, ValidatorId, codec,
+    AccountTx, Action, Amount, ByteCount, Digest, Epoch, IpPrefix, Params, Pay, Purchase, Query,
+    Signed, Transaction, TxResult, ValidatorId, codec,
 };
 use tollgate_validator::wire::{Batch, PeerMessage};
 
@@ -219,6 +219,43 @@ fn a_validator_that_a_busy_log_has_outrun_sends_its_callers_elsewhere_until_it_h
         withheld.is_on.store(false, Relaxed);
         simulation.expect("it catches up", IN_CALM, || lag() <= 1).await;
         assert_eq!(refusal(Request::Clock).await, None);
+    });
+}
+
+#[test]
+fn a_busy_validator_holds_users_reads_from_just_before_an_end_until_its_payout_but_no_renewal() {
+    Simulation::run(1, async |simulation| {
+        let mut cluster = Cluster::with(&simulation, 4, Params::for_epoch_ms(300_000), 1024);
+        (0..4).for_each(|number| cluster.add(number, false));
+        let [calm, .., busy] = &cluster.hosts[..] else { unreachable!() };
+        let well = || cluster.hosts.iter().all(|site| site.machine.is_well());
+        simulation.expect("a start", IN_CALM, well).await;
+        let clients = Clients::new(&cluster);
+        let read = || clients.read(Query::Purses(vec![key(USER).id()]));
+        let host = simulation.host();
+        let end = busy.status().epoch_ends_ms;
+        let until_before_end =
+            |lead_ms| simulation.wait(Duration::from_millis(end.ms_since(host.now()) - lead_ms));
+        let is_answered_before_end = async |site: &Site, transaction| {
+            let request = vec![Request::Submit(transaction)];
+            assert_ne!(site.ask_together(request).await.unwrap()[0], Err(RpcError::NotYet));
+            host.now() < end
+        };
+
+        until_before_end(9_000).await;
+        make_busy(calm, busy);
+        until_before_end(8_000).await;
+        assert!(is_answered_before_end(busy, read()).await);
+
+        until_before_end(4_000).await;
+        let purchase = Purchase::Renewal { channel: key(USER).id(), amount: ByteCount(1) };
+        let pay = Pay { valid_through: Epoch(1), nonce: 0, notes: Vec::new(), purchase };
+        let renewal = Transaction::Pay(Signed::new(cluster.network.id(), &key(USER), pay));
+        assert!(is_answered_before_end(busy, renewal).await);
+        assert!(is_answered_before_end(calm, read()).await);
+        assert!(!is_answered_before_end(busy, read()).await);
+        assert_eq!(busy.status().settled_epoch, Some(Epoch(0)));
+        assert!(host.now().ms_since(end) < 3_000, "it was held beyond the payout");
     });
 }
 
