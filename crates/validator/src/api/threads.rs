@@ -136,7 +136,7 @@ impl Drop for Unpark {
     }
 }
 
-/// Tells admission whenever callers' sockets are read late.
+/// Tells the grace whenever callers' sockets are read late.
 pub async fn watch_lag(validator: Arc<Validator>) {
     let Validator { context, admission, .. } = &*validator;
     let mut read_until = context.now();
@@ -155,7 +155,7 @@ pub async fn watch_lag(validator: Arc<Validator>) {
             }
             let now = context.now();
             if now > read_until + IGNORED_LAG {
-                admission.handle_lag(read_until, now + 2 * LAG_POLL);
+                admission.backlog(|backlog| backlog.handle_lag(read_until, now + 2 * LAG_POLL));
             }
             if has_lapped {
                 break;
