@@ -9,6 +9,10 @@ use tollgate_protocol::IpPrefix;
 use super::quota::Quota;
 
 const IN_FLIGHT_BYTES: usize = 768 << 20;
+/// For 87,000 of them.
+const REFUSALS_BYTES: usize = 256 << 20;
+/// Even seven witnesses in one IP prefix can each fetch half a full block at once.
+const WITNESSES_BYTES: usize = 256 << 20;
 
 /// How much one IP prefix may ask for without paying. Of rows and lookups, all IP prefixes together get
 /// three times as much.
@@ -59,6 +63,10 @@ pub struct ReadLimits {
     pub lookups: Limit<IpPrefix>,
     /// For requests and answers on their way.
     pub memory: Quota,
+    /// The same for witnesses, whom a crowd must not shut out.
+    pub witnesses_memory: Quota,
+    /// For refusals that are held back.
+    pub refusals: Quota,
 }
 
 impl ReadLimits {
@@ -68,6 +76,8 @@ impl ReadLimits {
             rows: limit(rate_limits.rows_per_s),
             lookups: limit(rate_limits.lookups_per_s),
             memory: Quota::new(IN_FLIGHT_BYTES),
+            witnesses_memory: Quota::new(WITNESSES_BYTES),
+            refusals: Quota::new(REFUSALS_BYTES),
         }
     }
 }

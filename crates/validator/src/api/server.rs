@@ -12,6 +12,9 @@
 //!
 //! The time that a connection takes comes out of its IP prefix's allowance at a [`CpuLimit`]. Beyond
 //! that it is dropped, and the IP prefix's next ones are not read unless they bring a proof of work.
+//!
+//! Callers are served on [threads] of their own. A witness that has proved itself shares neither those, nor
+//! the callers' time, nor their memory.
 
 use std::net::IpAddr;
 use std::pin::pin;
@@ -40,6 +43,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectWriter;
+use tokio_util::sync::CancellationToken;
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_limit::cpu::{ChargedReader, CpuAccount, CpuLimit};
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError, Trailer};
@@ -52,9 +56,11 @@ use crate::admission::quota::{Grant, Quota};
 use crate::admission::rate_limits::RateLimits;
 use crate::api::explorer;
 use crate::api::history::RecentTotals;
+use crate::api::holding::Patience;
 use crate::api::json;
-use crate::api::state::{ApiState, REQUEST_BYTES};
+use crate::api::state::{self, ApiState, REQUEST_BYTES};
 use crate::api::status_metrics::StatusMetrics;
+use crate::api::threads::{self, Threads};
 use crate::api::usage_metrics::UsageMetrics;
 use crate::timers;
 use crate::validator::{Status, Validator};
@@ -64,6 +70,8 @@ const RESERVED_FILES: u64 = tollgate_engine::MAX_SOCKETS as u64 + 1024;
 const UNREAD_BYTES: usize = 128 << 20;
 /// What HTTP/2 keeps of a short answer that is not being read.
 const SHORT_ANSWER_BYTES: usize = 2048;
+/// What a waiting request's stream and tasks take, besides [`REQUEST_BYTES`]: 4,300 were measured.
+const STREAM_BYTES: usize = 4608;
 /// The longest pause within one round of a relay's announcing.
 const ANNOUNCING: Duration = Duration::from_secs(4);
 /// What the directory's threads take for a signature.
@@ -77,9 +85,16 @@ pub(super) struct Charged;
 #[derive(Clone)]
 struct Encrypted;
 
-/// Whether a connection has asked for anything but what relays ask of every validator.
-#[derive(Clone, Default)]
-struct IsRegular(Arc<AtomicBool>);
+/// What a connection's requests and its own task know of each other.
+#[derive(Default)]
+struct Conversation {
+    /// It has asked for something besides what relays ask of every validator.
+    is_regular: AtomicBool,
+    /// It has asked for something that waits for the log. A witness never does, so it hears at once of a refusal.
+    has_waited: AtomicBool,
+    /// It is being closed, and its requests are held no longer.
+    evicted: CancellationToken,
+}
 
 /// Who is at the other end of a connection, and what is charged to it.
 struct Caller {
@@ -88,6 +103,7 @@ struct Caller {
     unread: Grant,
     address: IpAddr,
     kept: ConnectionCap,
+    threads: Threads,
 }
 
 /// Runs each of a connection's requests on its CPU account.
@@ -97,6 +113,7 @@ struct Spawner(CpuAccount);
 impl<Task: Future<Output = ()> + Send + 'static> Executor<Task> for Spawner {
     fn execute(&self, task: Task) {
         let account = self.0.clone();
+        let task = Box::pin(task);
         tokio::spawn(async move { account.run(task).await });
     }
 }
@@ -125,21 +142,26 @@ pub async fn serve(
     let unread_answers = Quota::new(UNREAD_BYTES);
     let cpu_limit =
         CpuLimit::new(rate_limits.port_us_per_s.get(), rate_limits.all_port_us_per_s.get());
+    context.spawn(threads::watch_lag(validator.clone()));
     loop {
         match listener.accept().await {
-            Ok((mut stream, peer)) => {
+            Ok((stream, peer)) => {
                 let prefix = IpPrefix::of(peer.ip());
                 let Some(grant) = connections.take(prefix, 1) else {
                     context.metrics.refused_connections.inc();
                     continue;
                 };
+                let Ok(stream) = stream.into_std() else { continue };
                 let unread = unread_answers.open(prefix);
                 let routes = routes.clone();
                 let kept = kept.clone();
                 let cpu_limit = cpu_limit.clone();
                 let validator = validator.clone();
                 let tls = tls.clone();
-                context.spawn(async move {
+                let threads = Threads::new();
+                context.spawn(threads.clone().serve(async move {
+                    // Only now, so that what arrives does not wake the log's threads.
+                    let Ok(mut stream) = TcpStream::from_std(stream) else { return };
                     validator.context.metrics.connections.inc();
                     let entered = admit(&mut stream, prefix, &cpu_limit, &validator);
                     if let Ok(Some(account)) = timeout(timers::SLOW_CALLER, entered).await {
@@ -149,6 +171,7 @@ pub async fn serve(
                             unread,
                             address: peer.ip(),
                             kept,
+                            threads,
                         };
                         account.run(Box::pin(secure(stream, tls, caller, routes))).await;
 
@@ -156,7 +179,7 @@ pub async fn serve(
                     }
                     validator.context.metrics.connections.dec();
                     drop(grant);
-                });
+                }));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -182,7 +205,8 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
     let api = ApiState { validator: validator.clone(), history };
     let pages = json::routes().merge(explorer::routes()).with_state(api.clone()).merge(common);
     let pages = pages.route_layer(middleware::from_fn_with_state(api.clone(), show));
-    tollgate_web::guard(pages.route(rpc::PATH, post(exchange).with_state(api)), Audience::Public)
+    // The guard is against browsers, which cannot make this TLS connection. It would add to every held request.
+    tollgate_web::guard(pages, Audience::Public).route(rpc::PATH, post(exchange).with_state(api))
 }
 
 /// Lets a caller in on its address's allowance, or for a proof of work. [`Challenge`] has the protocol.
@@ -230,7 +254,7 @@ async fn secure(stream: TcpStream, acceptor: TlsAcceptor, caller: Caller, routes
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     encrypted: Option<Encrypted>,
-    Caller { prefix, account, unread, address, kept }: Caller,
+    Caller { prefix, account, unread, address, kept, threads }: Caller,
     routes: Router,
 ) {
     let routes = TowerToHyperService::new(routes);
@@ -238,7 +262,7 @@ async fn converse(
     let written_at = Arc::new(Mutex::new(Instant::now()));
     let noted = written_at.clone();
     let stream = InspectWriter::new(stream, move |_| *noted.lock() = Instant::now());
-    let is_regular = IsRegular::default();
+    let conversation = Arc::new(Conversation::default());
     let unread = Arc::new(Mutex::new(unread));
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         asked.notify_one();
@@ -246,7 +270,8 @@ async fn converse(
         request.extensions_mut().insert(prefix);
         request.extensions_mut().insert(encrypted.clone());
         request.extensions_mut().insert(account.clone());
-        request.extensions_mut().insert(is_regular.clone());
+        request.extensions_mut().insert(conversation.clone());
+        request.extensions_mut().insert(threads.clone());
         let is_head = request.method() == Method::HEAD;
         let unread = unread.clone();
         let account = account.clone();
@@ -277,7 +302,9 @@ async fn converse(
             let next_request = async {
                 if timeout(ANNOUNCING, asked.notified()).await.is_err() {
                     // Three quarters of the sockets may be kept, so this is half of them.
-                    if !is_regular.0.load(Relaxed) && 3 * kept.present() > 2 * kept.capacity() {
+                    if !conversation.is_regular.load(Relaxed)
+                        && 3 * kept.present() > 2 * kept.capacity()
+                    {
                         return None;
                     }
                     asked.notified().await;
@@ -303,6 +330,7 @@ async fn converse(
     if is_evicted {
         // A GOAWAY (RFC 9113, section 6.8) loses no request, even one that is already on its way.
         connection.as_mut().graceful_shutdown();
+        conversation.evicted.cancel();
         let _ = timeout(timers::LINGER, connection).await;
     }
 }
@@ -320,12 +348,15 @@ async fn until_idle(written_at: &Mutex<Instant>) {
 async fn show(
     State(api): State<ApiState>,
     Extension(to): Extension<IpPrefix>,
+    Extension(account): Extension<CpuAccount>,
+    Extension(threads): Extension<Threads>,
     request: hyper::Request<Body>,
     next: Next,
 ) -> Result<Response, StatusCode> {
     let busy = StatusCode::SERVICE_UNAVAILABLE;
     let _waiting = api.validator.charge_memory(to, REQUEST_BYTES).or(Err(busy))?;
-    let (head, body) = next.run(request).await.into_parts();
+    let page = threads.answer(Box::pin(async move { account.run(pin!(next.run(request))).await }));
+    let (head, body) = page.await.flatten().ok_or(busy)?.into_parts();
     if head.extensions.get::<Charged>().is_some() {
         return Ok(Response::from_parts(head, body));
     }
@@ -339,16 +370,21 @@ async fn exchange(
     Extension(from): Extension<IpPrefix>,
     Extension(account): Extension<CpuAccount>,
     Extension(encrypted): Extension<Option<Encrypted>>,
-    Extension(is_regular): Extension<IsRegular>,
+    Extension(conversation): Extension<Arc<Conversation>>,
+    Extension(threads): Extension<Threads>,
     body: Body,
 ) -> Response {
+    let arrived = api.validator.context.now();
+    let limits = &api.validator.limits;
+    let memory = || if threads.is_witness() { &limits.witnesses_memory } else { &limits.memory };
     let reply = async {
         encrypted.ok_or_else(|| RpcError::Malformed("requests are taken only over TLS".into()))?;
-        let mut waiting = api.validator.charge_memory(from, REQUEST_BYTES)?;
-        let request = timeout(timers::SLOW_CALLER, read(&api, from, body)).await;
-        let ((request, Trailer { is_backup, proof }), memory) =
+        let mut waiting =
+            memory().take(from, STREAM_BYTES + REQUEST_BYTES).ok_or(RpcError::Busy)?;
+        let request = timeout(timers::SLOW_CALLER, read(memory().open(from), body)).await;
+        let ((request, Trailer { is_backup, proof }), bytes) =
             request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
-        if !waiting.grow(memory) {
+        if !waiting.grow(bytes) {
             return Err(RpcError::Busy);
         }
         if !matches!(
@@ -359,19 +395,37 @@ async fn exchange(
                 | Request::Heartbeat(_)
                 | Request::Validators
         ) {
-            is_regular.0.store(true, Relaxed);
+            conversation.is_regular.store(true, Relaxed);
         }
+        let patience = Patience::of(&request);
+        conversation.has_waited.fetch_or(patience != Patience::None, Relaxed);
         if !account.charge(work_elsewhere(&request)) {
             return Err(RpcError::Busy);
         }
-        api.validator
-            .answer_from(request, Requester { address: from, proof, has_paid: false, is_backup })
-            .await
+        let from = Requester { address: from, proof, has_paid: false, is_backup };
+        let validator = api.validator.clone();
+        let account = account.clone();
+        let evicted = conversation.evicted.clone();
+        let answer = async move {
+            let may_hold_on = || !evicted.is_cancelled() && validator.may_hold_on(patience);
+            account.run(pin!(validator.answer_from(request, from, may_hold_on))).await
+        };
+        threads.answer(Box::pin(answer)).await.flatten().unwrap_or(Err(RpcError::Busy))
     };
-    let reply: Reply = reply.await;
+    // What it takes is given back before a refusal is held.
+    let reply: Reply = Box::pin(reply).await;
+    if reply.is_err() && conversation.has_waited.load(Relaxed) {
+        let held = Box::pin(api.validator.hold_refusal(&reply, from, arrived));
+        conversation.evicted.run_until_cancelled(held).await;
+    }
+    // Only a witness's signed testimony is answered with these.
+    if matches!(reply, Ok(rpc::Response::Extension(_) | rpc::Response::ComingParts(_))) {
+        threads.promote();
+        account.exempt();
+    }
     let malformed = matches!(reply, Err(RpcError::Malformed(_)));
     let status = if malformed { StatusCode::BAD_REQUEST } else { StatusCode::OK };
-    match api.charge(from, rpc::encode(&reply)) {
+    match state::charge(memory(), from, rpc::encode(&reply)) {
         Ok(bytes) => (status, Extension(Charged), bytes).into_response(),
         Err(busy) => (status, rpc::encode(&Reply::Err(busy))).into_response(),
     }
@@ -394,14 +448,9 @@ fn work_elsewhere(request: &Request) -> Duration {
 
 /// Returns the request, and the memory that it holds. Its body is charged as it arrives, so that merely announcing a
 /// large one costs nothing.
-async fn read(
-    api: &ApiState,
-    from: IpPrefix,
-    mut body: Body,
-) -> Result<((Request, Trailer), usize), RpcError> {
+async fn read(mut grant: Grant, mut body: Body) -> Result<((Request, Trailer), usize), RpcError> {
     let malformed = |error: &dyn std::error::Error| RpcError::Malformed(error.to_string());
     let mut bytes = Vec::new();
-    let mut grant = api.validator.charge_memory(from, 0)?;
     while bytes.len() <= rpc::MAX_REQUEST_BYTES
         && let Some(frame) = body.frame().await
     {
@@ -430,6 +479,7 @@ mod tests {
             unread: Quota::new(UNREAD_BYTES).open(prefix),
             address,
             kept: ConnectionCap::new(100),
+            threads: Threads::new(),
         };
         let routes = Router::new().fallback(async || "#".repeat(TABLE_BYTES));
         let (mut near, far) = tokio::io::duplex(1000);
