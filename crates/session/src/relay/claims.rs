@@ -6,7 +6,7 @@
 //!
 //! - five times an epoch, channels that are closing, have long been quiet, or have much at stake;
 //! - shortly before the end, all that are quiet;
-//! - in the last 40 s of a long epoch, four times, all that are unlikely to have another receipt, since everyone's
+//! - in the last 32 s of a long epoch, five times, all that are unlikely to have another receipt, since everyone's
 //!   payout waits for the next step;
 //! - at the end, everything that is left;
 //! - after an outage, everything again: the ledger's clock has postponed an end that had passed, or no validator
@@ -361,9 +361,9 @@ impl PendingClaims {
         let ripe =
             (0..5).map(move |index| (at(50_000 + (index * 1000 + phase) * 160), Sweep::Ripe));
         let quiet = (at(870_000 + phase * 100), Sweep::Quiet);
-        // Each leaves the next a third as much, and is spread over a third as long.
-        let last_calls = [40_500, 13_500, 4_500, 1_500].map(|earliest_ms| {
-            let lead_ms = earliest_ms * (1_500 - phase) / 1_500;
+        // Each leaves the next half as much, and is spread over half as long.
+        let last_calls = [32_000, 16_000, 8_000, 4_000, 2_000].map(|earliest_ms| {
+            let lead_ms = earliest_ms * (2_000 - phase) / 2_000;
             (Timestamp(time.epoch_ends.0.saturating_sub(lead_ms)), Sweep::LastCall(time.epoch_ends))
         });
         let last_calls = last_calls.into_iter().filter(move |_| length >= Self::LONG_EPOCH_MS);
@@ -466,6 +466,19 @@ mod tests {
             book.handle_receipt(receipt(tick as u8, 5), ByteCount(5), at(500 * tick));
         }
         assert!((1..4).contains(&book.poll_claims(at(600_000)).unwrap().receipts.len()));
+    }
+
+    #[test]
+    fn every_relay_makes_one_last_call_in_each_halving_of_the_last_32_seconds() {
+        let end = Timestamp(600_000);
+        let time = LedgerTime { now: Timestamp(0), epoch: Epoch(0), epoch_ends: end };
+        for relay in 0..=255 {
+            let params = Params::for_epoch_ms(end.0);
+            let book = PendingClaims::new(RelayId([relay; 32]), &params, Vec::new());
+            let calls = book.sweeps(time).filter(|(_, sweep)| *sweep == Sweep::LastCall(end));
+            let leads = calls.map(|(at, _)| ((end.ms_since(at) - 1) / 1_000).ilog2());
+            assert_eq!(Vec::from_iter(leads), [4, 3, 2, 1, 0]);
+        }
     }
 
     #[test]
