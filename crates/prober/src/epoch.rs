@@ -55,7 +55,10 @@ pub async fn work(prober: Arc<ProberState>, draw: Arc<Draw>, is_first: bool) {
                 planned_for = tip.epoch_ends;
                 pass(&prober, &draw, tip, &window, &spare, &mut done).await;
             }
-            _ => sleep(pause).await,
+            _ => {
+                sleep(pause).await;
+                prober.uplink.until_unstalled().await;
+            }
         }
     }
 }

@@ -195,6 +195,7 @@ impl ProberState {
         }
         self.status.set_problem(None);
         self.spawn(self.clone().watch_account());
+        self.spawn(self.clone().wait_out_stalls());
         let mut last: Option<Arc<Draw>> = None;
         let mut backoff = Backoff::default();
         loop {
@@ -244,6 +245,14 @@ impl ProberState {
             };
             self.status.set_problem(problem.map(str::to_owned));
             sleep(pause.mul_f32(tollgate_runtime::random_range(0.5..1.0))).await;
+        }
+    }
+
+    /// Overtime is short, so the end of a halt must be noticed at once.
+    async fn wait_out_stalls(self: Arc<Self>) {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            self.uplink.wait_out_stall().await;
         }
     }
 

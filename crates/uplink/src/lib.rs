@@ -5,11 +5,14 @@
 //! question, and a route that lies, fails or is slow only costs the time to try the next.
 //!
 //! One call ends when each route has answered, or soon after nearly all have said no. Every request
-//! is safe to repeat, so callers that must get through call again, pausing with [`Backoff`].
+//! is safe to repeat, so callers that must get through call again, pausing with [`Backoff`]. However often
+//! they do, the uplink's retry budget limits what reaches validators that are behind.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod ask;
 mod backoff;
+mod budget;
 mod calls;
 mod clock;
 mod direct;
@@ -21,7 +24,6 @@ mod homes;
 mod memory;
 mod mirrors;
 mod oblivious;
-mod pacing;
 mod remember;
 mod roll_call;
 mod seeds;

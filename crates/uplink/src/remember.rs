@@ -14,6 +14,7 @@ use tollgate_platform::files;
 use tollgate_protocol::rpc::{self, Request, Response};
 use tollgate_protocol::{NetworkId, SecretKey, Signed, Testimony};
 
+use crate::budget::Health;
 use crate::memory::{Memory, WentBack};
 use crate::{Backoff, Route, Uplink};
 
@@ -25,8 +26,10 @@ const NEWS_WITHIN: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// A client that has just started has more urgent requests.
 const USERS_FIRST_PAUSE: Duration = Duration::from_secs(10);
-/// A round then begins again, with the validators that the node knows by then.
+/// A round then begins again, if the node knows other validators by then.
 const ROUND: Duration = Duration::from_secs(30);
+/// How often a stalled node thinks over whether to call a validator. That takes no request.
+const TICK: Duration = Duration::from_millis(500);
 
 /// What an uplink and its siblings share of this.
 #[derive(Default)]
@@ -128,13 +131,18 @@ impl Uplink {
         loop {
             let request = self.head_request();
             let news = self.ask(&request, |response| self.take_head(response)?.then_some(()));
-            if timeout(NEWS_WITHIN, news).await != Ok(Ok(())) {
+            if self.is_stalled() || timeout(NEWS_WITHIN, news).await != Ok(Ok(())) {
                 let routes = self.routes();
-                let mut rounds: FuturesUnordered<_> = routes
-                    .iter()
-                    .map(|route| self.testify_until_news(route.clone(), key))
-                    .collect();
-                if timeout(ROUND, rounds.next()).await.is_err() {
+                let mut rounds: FuturesUnordered<_> =
+                    (0..routes.len()).map(|it| self.testify_until_news(&routes, it, key)).collect();
+                let is_replaced = loop {
+                    match timeout(ROUND, rounds.next()).await {
+                        Ok(_) => break false,
+                        Err(_) if Arc::ptr_eq(&routes, &self.routes()) => {}
+                        Err(_) => break true,
+                    }
+                };
+                if is_replaced {
                     continue;
                 }
             }
@@ -144,18 +152,34 @@ impl Uplink {
         }
     }
 
-    async fn testify_until_news(&self, route: Arc<dyn Route>, key: &SecretKey) {
-        let ask = |request| self.exchange(&*route, rpc::encode(&request).into());
+    async fn testify_until_news(&self, routes: &[Arc<dyn Route>], place: usize, key: &SecretKey) {
+        let route = &*routes[place];
+        let ask = |request| self.exchange(route, rpc::encode(&request).into());
+        let mut worsened = 0;
+        let mut health = Health::Serving;
         let mut backoff = Backoff::between(LONGEST_PAUSE / 8, LONGEST_PAUSE);
         let mut answered = None;
         loop {
-            match (ask(self.head_request()).await, route.validator()) {
+            self.until_worth_calling(routes.len(), health, worsened).await;
+            worsened = self.budget().worsened_routes();
+            let reply = ask(self.head_request()).await;
+            health = match &reply {
+                Ok(Response::Nonce(_)) => Health::CatchingUp,
+                Ok(_) => Health::Serving,
+                Err(error) => Health::after(error),
+            };
+            self.budget().set_health(place, health);
+            match (reply, route.validator()) {
                 (Ok(Response::Nonce(nonce)), Some(to)) if answered != Some(nonce) => {
                     let remembered = self.keeper().memory.lock().remembered.clone();
                     let testimony =
                         Testimony { to, nonce, remembered, cosignature: None, copies: Vec::new() };
                     let signed = Signed::new(self.network().id(), key, testimony);
                     answered = ask(Request::Testify(signed.into())).await.ok().map(|_| nonce);
+                    if answered.is_none() {
+                        // It has yet to be reached.
+                        health = Health::Down;
+                    }
                 }
                 (Ok(response), _) => {
                     if self.take_head(response) == Some(true) {
@@ -165,6 +189,27 @@ impl Uplink {
                 (Err(_), _) => {}
             }
             backoff.pause().await;
+        }
+    }
+
+    /// In a stall, the question that the node keeps waiting shows when validators go. So one is called only if another
+    /// has gone since so many had `worsened`, or if it may be about to start afresh with a quorum. Any other that is
+    /// away is called now and then, and those that serve are left alone.
+    async fn until_worth_calling(&self, routes: usize, health: Health, worsened: usize) {
+        let began = Instant::now();
+        let is_due = || {
+            let budget = self.budget();
+            let now_and_then = budget.longest_urgent_pause() * 2 * routes as u32;
+            !budget.is_stalled(Instant::now())
+                || budget.worsened_routes() != worsened
+                || match health {
+                    Health::Serving => false,
+                    Health::Down if budget.has_quorum_as_bad_as(Health::CatchingUp, routes) => true,
+                    Health::Down | Health::CatchingUp => began.elapsed() >= now_and_then,
+                }
+        };
+        while !is_due() {
+            sleep(TICK).await;
         }
     }
 

@@ -1,7 +1,6 @@
-//! Hedged requests (Dean and Barroso, "The Tail at Scale", 2013): one route is asked, and each time
-//! the hedge delay passes another is asked as well, until an answer verifies.
+//! A node's routes to the ledger, what it has learnt from them, and requests that go by several at once.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -11,22 +10,23 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rand::seq::SliceRandom;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{
-    Challenge, Checkpoint, Endpoint, Epoch, Network, ProofOfWork, Sealed, Timestamp, Transaction,
-    UpgradeNotice, ValidatorId, Version,
+    Challenge, Checkpoint, Endpoint, Epoch, Network, ProofOfWork, Timestamp, UpgradeNotice,
+    ValidatorId, Version,
 };
 
+use crate::ask::Insistence;
+use crate::budget::Budget;
 use crate::clock::LedgerClock;
 use crate::hedging::Hedging;
-use crate::pacing::Pacing;
 use crate::remember::Keeper;
 use crate::roll_call::Roll;
-use crate::{Answer, Backoff, CallError, Direct, work};
+use crate::{CallError, Direct, work};
 
 /// A way to get a request to some validator.
 #[async_trait]
@@ -57,11 +57,16 @@ pub struct Uplink {
     inner: Arc<Inner>,
     pub(crate) hedge_delay: Duration,
     /// The longest pause between the second route that is asked to take claims and the third.
-    second_hedge_delay: Duration,
-    /// Whether its claims have time to wait for validators that are all slow.
-    is_unhurried: bool,
-    pacing: Option<Arc<Pacing>>,
+    pub(crate) second_hedge_delay: Duration,
+    /// Whether its claims must get past any liars before an epoch's grace ends.
+    pub(crate) is_closing: bool,
+    /// No hedge delay counts from before this.
+    pub(crate) answer_due: Option<Instant>,
+    pub(crate) insistence: Option<Arc<Mutex<Insistence>>>,
 }
+
+/// Replies by their encoded requests, and when they came.
+type PublicReplies = tokio::sync::Mutex<BTreeMap<Vec<u8>, (Instant, Result<Response, CallError>)>>;
 
 struct Inner {
     network: Network,
@@ -71,6 +76,10 @@ struct Inner {
     preferred: AtomicUsize,
     /// For claims, and for the rest. A relay's users must not slow its claims' copies.
     hedging: [Mutex<Hedging>; 2],
+    /// Siblings do not share it, or the timing of one's requests would link them to the other's.
+    budget: Mutex<Budget>,
+    budget_changed: Notify,
+    public_replies: PublicReplies,
     roll: watch::Sender<Roll>,
     clock: Arc<Mutex<Option<LedgerClock>>>,
     keeper: Arc<Keeper>,
@@ -80,16 +89,10 @@ impl Uplink {
     /// A few round trips and a block or two.
     pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(1500);
     /// A validator's longest wait, and time for a large answer.
-    const TIMEOUT: Duration = Duration::from_millis(rpc::WAIT_MS + 20_000);
+    pub(crate) const TIMEOUT: Duration = Duration::from_millis(rpc::WAIT_MS + 20_000);
 
-    /// For routes that were not ready, while another keeps silent.
-    const RETRY_DELAY: Duration = Duration::from_secs(1);
-
-    /// How soon a call notices that an answer to another has filled the budget for copies.
-    const BUDGET_POLL: Duration = Duration::from_millis(250);
-
-    /// By then an honest validator has answered, if only that it is behind.
-    const LONGEST_BUDGET_WAIT: Duration = Duration::from_millis(rpc::WAIT_MS + 2_000);
+    /// A checkpoint that is older than this may be from before a halt.
+    const FRESH_MS: u64 = 5_000;
 
     /// An uplink over these routes.
     pub fn new(network: Network, routes: Vec<Arc<dyn Route>>) -> Self {
@@ -125,20 +128,25 @@ impl Uplink {
         Self { second_hedge_delay, ..self.clone() }
     }
 
-    /// The same uplink, for claims that no epoch's end is near. Their copies are held back while all validators are slow.
-    pub fn unhurried(&self) -> Self {
-        Self { is_unhurried: true, ..self.clone() }
+    /// The same uplink, for claims near an epoch's end. Their copies leave on time even while all validators are slow.
+    pub fn closing(&self) -> Self {
+        Self { is_closing: true, ..self.clone() }
     }
 
     /// Replaces the routes. Calls under way keep the old ones.
     pub fn set_routes(&self, routes: Vec<Arc<dyn Route>>) {
-        *self.inner.routes.lock() = shuffled(routes);
+        self.replace_routes(shuffled(routes));
     }
 
     /// Replaces the routes with some that are listed best first.
     pub fn set_ranked_routes(&self, routes: Vec<Arc<dyn Route>>) {
-        *self.inner.routes.lock() = routes.into();
-        self.inner.preferred.store(0, Relaxed);
+        self.replace_routes(routes.into());
+        self.prefer(0);
+    }
+
+    fn replace_routes(&self, routes: Arc<[Arc<dyn Route>]>) {
+        *self.inner.routes.lock() = routes;
+        self.budget().forget_routes();
     }
 
     /// The network that answers are checked against.
@@ -181,219 +189,6 @@ impl Uplink {
         self.inner.clock.lock().map(|clock| clock.now())
     }
 
-    /// Asks one route after another until `accept` takes a response. A slow route is not dropped
-    /// when the next is asked, so hedging never makes a call slower. It does any proof of
-    /// work that a validator asks for.
-    pub async fn ask<T>(
-        &self,
-        request: &Request,
-        accept: impl Fn(Response) -> Option<T>,
-    ) -> Result<T, CallError> {
-        self.ask_after(0, request, accept).await
-    }
-
-    /// Like [`Self::submit`], but it goes on for as long as any validator says that it is behind. Each of those is
-    /// asked again after pauses of its own, and the others as promptly as ever.
-    pub async fn submit_while_behind(
-        &self,
-        transaction: Transaction,
-        backoff: Backoff,
-    ) -> Result<Answer, CallError> {
-        let pacing = Arc::new(Pacing::new(backoff));
-        let paced = Self { pacing: Some(pacing.clone()), ..self.clone() };
-        loop {
-            match paced.submit(transaction.clone()).await {
-                Err(CallError::Unanswered(_) | CallError::Forged)
-                    if pacing.is_worth_repeating(self.routes().len(), self.max_liars()) => {}
-                answer => return answer,
-            }
-        }
-    }
-
-    /// Forwards a user's sealed request, and returns the sealed answer.
-    pub async fn forward(&self, sealed: Sealed) -> Result<Response, CallError> {
-        let skip = usize::from(sealed.skip);
-        if skip >= self.routes().len() {
-            return Err(RpcError::Unreachable.into());
-        }
-        let is_sealed = |response: &Response| matches!(response, Response::Sealed(_));
-        self.ask_after(skip, &Request::Sealed(sealed), |response| Some(response).filter(is_sealed))
-            .await
-    }
-
-    /// Like [`Self::ask`], but it begins `skip` routes after the preferred one.
-    async fn ask_after<T>(
-        &self,
-        skip: usize,
-        request: &Request,
-        accept: impl Fn(Response) -> Option<T>,
-    ) -> Result<T, CallError> {
-        // Claims are large, and when two validators are slow with them it is because all are busy.
-        let is_claims = matches!(request.transaction(), Some(Transaction::Claims(_)));
-        let growth = if is_claims { 2 } else { 1 };
-        let may_be_logged =
-            request.transaction().is_some() || matches!(request, Request::Sealed(_));
-        let is_adaptive = may_be_logged && (!is_claims || self.is_unhurried);
-        let hedging = &self.inner.hedging[usize::from(!is_claims)];
-        // A withdrawal waits for the mint too, and a sealed request may be one.
-        let may_mint = matches!(request, Request::Withdraw(_) | Request::Sealed(_));
-        let usual = if may_mint { self.hedge_delay * 3 / 2 } else { self.hedge_delay };
-        let mut hedge_delay = usual;
-        if is_adaptive {
-            hedge_delay = hedging.lock().first_delay(usual, Instant::now());
-        }
-        let setter = if let Request::Sealed(sealed) = request { sealed.setter } else { None };
-        let request = Bytes::from(rpc::encode(request));
-        let routes = self.routes();
-        let mut roll = self.inner.roll.subscribe();
-        let mut order = self.order(&routes);
-        order.rotate_left(skip % routes.len().max(1));
-        if let Some(setter) = setter {
-            order.sort_by_key(|&it| {
-                routes[it].validator().is_none_or(|id| !id.0.starts_with(&setter))
-            });
-        }
-        if let Some(pacing) = &self.pacing {
-            // A route that is waiting out its own pause must not hold up the rest for the hedge delay.
-            order.sort_by_key(|&index| pacing.is_behind(index));
-        }
-        let mut untried = VecDeque::from(order);
-        let ask = |index: usize, is_backup: bool| {
-            let route = &*routes[index];
-            let is_marked = is_backup && may_be_logged;
-            let request = if is_marked { rpc::as_backup(&request).into() } else { request.clone() };
-            async move {
-                if let Some(pacing) = &self.pacing {
-                    pacing.ready(index).await;
-                }
-                let began = Instant::now();
-                let reply = self.exchange(route, request).await;
-                if let Some(pacing) = &self.pacing {
-                    pacing.handle_reply(index, began, &reply);
-                }
-                if is_adaptive && reply.is_ok() {
-                    hedging.lock().handle_answer(usual, began.elapsed(), Instant::now());
-                }
-                (index, reply)
-            }
-        };
-        let next_copy = |delay| async move {
-            let since = Instant::now();
-            tokio::time::sleep(delay).await;
-            while is_adaptive
-                && since.elapsed() < Self::LONGEST_BUDGET_WAIT
-                && !hedging.lock().may_copy(usual, since, Instant::now())
-            {
-                tokio::time::sleep(Self::BUDGET_POLL).await;
-            }
-        };
-        let mut asked = FuturesUnordered::new();
-        let mut asked_again = FuturesUnordered::new();
-        let mut failure = CallError::Unanswered(RpcError::Unreachable);
-        let mut unready = Vec::new();
-        let mut denials = 0;
-        let mut not_found = 0;
-        let mut pruned = 0;
-        let mut deadline = None;
-        let mut is_pushed_back = false;
-        // A relay repeats its claims at a pace of their own, which gets them in soon after an outage.
-        let is_repeat_budgeted = is_adaptive && !is_claims;
-        loop {
-            if is_pushed_back && is_repeat_budgeted && asked.is_empty() && !untried.is_empty() {
-                next_copy(Duration::ZERO).await;
-            }
-            // Asking the next at once would spread one validator's overload to all.
-            if !std::mem::take(&mut is_pushed_back) || asked.is_empty() {
-                let is_backup = !asked.is_empty();
-                asked.extend(untried.pop_front().map(|index| ask(index, is_backup)));
-            }
-            let are_first_two_silent = asked.len() == 2 && untried.len() + 2 == routes.len();
-            let longest =
-                if are_first_two_silent { self.second_hedge_delay } else { Duration::MAX };
-            let (index, reply) = tokio::select! {
-                biased;
-                Some(next) = asked_again.next() => next,
-                next = asked.next() => match next {
-                    Some(next) => next,
-                    None => return Err(failure),
-                },
-                roll = Roll::next_with_only(&mut roll, &routes, &untried) => {
-                    untried.make_contiguous().sort_by_key(|&index| !roll.has(&routes[index]));
-                    continue;
-                }
-                () = next_copy(hedge_delay.min(longest)), if !untried.is_empty() => {
-                    hedge_delay = if is_adaptive {
-                        Hedging::next_delay(usual, hedge_delay)
-                    } else {
-                        hedge_delay.saturating_mul(growth)
-                    };
-                    continue;
-                }
-                () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() && untried.is_empty() => {
-                    return Err(failure);
-                }
-                // One silent route must not decide how late the others' recovery is noticed.
-                () = tokio::time::sleep(Self::RETRY_DELAY), if untried.is_empty() && !unready.is_empty() => {
-                    asked_again.extend(unready.drain(..).map(|index| ask(index, true)));
-                    continue;
-                }
-            };
-            // Every validator signs every note, so the others are as far behind. In case this one lies, the next
-            // call begins elsewhere.
-            if matches!(reply, Err(CallError::Unanswered(RpcError::MintBehind))) && asked.is_empty()
-            {
-                self.prefer_another_route();
-                return Err(RpcError::MintBehind.into());
-            }
-            is_pushed_back = match reply {
-                Err(CallError::Unanswered(RpcError::Busy)) => true,
-                Err(CallError::Unanswered(RpcError::NotYet)) => is_repeat_budgeted,
-                _ => false,
-            };
-            if reply.as_ref().is_err_and(is_transient) {
-                unready.push(index);
-            }
-            if let Err(CallError::Unanswered(RpcError::CatchingUp | RpcError::Unreachable)) = reply
-            {
-                self.keeper().trouble.notify_one();
-            }
-            if reply.as_ref().is_err_and(is_denial) {
-                denials += 1;
-                // When nearly all say no, a route that keeps silent is not worth its full time.
-                if 3 * denials > 2 * routes.len() {
-                    deadline = Some(Instant::now() + self.hedge_delay.max(Self::RETRY_DELAY));
-                }
-            }
-            match reply {
-                Err(CallError::Unanswered(RpcError::NotFound)) => not_found += 1,
-                Err(CallError::Unanswered(RpcError::Pruned)) => pruned += 1,
-                _ => {}
-            }
-            match reply.and_then(|response| accept(response).ok_or(CallError::Forged)) {
-                Ok(answer) => {
-                    // A user who skips must not get to choose where this node's own calls go.
-                    if skip == 0 && setter.is_none() {
-                        self.inner.preferred.store(index, Relaxed);
-                    }
-                    return Ok(answer);
-                }
-                // Whoever answers last must not hide that nearly all have no such thing.
-                Err(_) if 3 * (not_found + pruned) > 2 * routes.len() => {
-                    failure =
-                        if not_found > pruned { RpcError::NotFound } else { RpcError::Pruned }
-                            .into();
-                }
-                Err(CallError::Unanswered(RpcError::Unreachable)) => {}
-                // Nor may liars alone say that there is none.
-                Err(CallError::Unanswered(RpcError::NotFound | RpcError::Pruned))
-                    if not_found + pruned <= self.max_liars() => {}
-                // What somebody did say is more telling than who could not be reached, or lied.
-                Err(CallError::Forged) if !failure.is_unreachable() => {}
-                Err(error) => failure = error,
-            }
-        }
-    }
-
     /// The places of these routes, in the order in which a call tries them.
     pub(crate) fn order(&self, routes: &[Arc<dyn Route>]) -> Vec<usize> {
         let first = self.inner.preferred.load(Relaxed);
@@ -402,6 +197,27 @@ impl Uplink {
         let roll = self.inner.roll.borrow();
         order.sort_by_key(|&index| !roll.has(&routes[index]));
         order
+    }
+
+    /// Has calls begin with this route.
+    pub(crate) fn prefer(&self, route: usize) {
+        self.inner.preferred.store(route, Relaxed);
+    }
+
+    pub(crate) fn hedging(&self, is_claims: bool) -> &Mutex<Hedging> {
+        &self.inner.hedging[usize::from(!is_claims)]
+    }
+
+    pub(crate) fn budget(&self) -> MutexGuard<'_, Budget> {
+        self.inner.budget.lock()
+    }
+
+    pub(crate) fn budget_changed(&self) -> &Notify {
+        &self.inner.budget_changed
+    }
+
+    pub(crate) fn public_replies(&self) -> &PublicReplies {
+        &self.inner.public_replies
     }
 
     pub(crate) fn roll(&self) -> &watch::Sender<Roll> {
@@ -505,7 +321,13 @@ impl Uplink {
         let mut clock = self.inner.clock.lock();
         let before = clock.and_then(|clock| self.notice_in(&clock.latest));
         let clock = clock.get_or_insert_with(|| LedgerClock::new(checkpoint));
+        let newest = clock.latest;
         clock.observe(checkpoint);
+        let is_news =
+            clock.latest != newest && clock.now().ms_since(checkpoint.time) <= Self::FRESH_MS;
+        if is_news && self.budget().handle_news(Instant::now()) {
+            self.budget_changed().notify_waiters();
+        }
         // The estimate of a switch's time moves with every outage, and that is no news.
         let gist = |notice: UpgradeNotice| (notice.wanted, notice.from_ms.is_some());
         if let Some(notice) = self.notice_in(&clock.latest)
@@ -547,18 +369,26 @@ impl Uplink {
         clock: Arc<Mutex<Option<LedgerClock>>>,
         keeper: Arc<Keeper>,
     ) -> Self {
-        let preferred = AtomicUsize::new(0);
-        let routes = Mutex::new(shuffled(routes));
-        let validators = Mutex::new(network.newest_era().members.clone());
-        let roll = watch::Sender::default();
-        let hedging = Default::default();
-        let inner = Inner { network, routes, validators, preferred, hedging, roll, clock, keeper };
+        let inner = Inner {
+            routes: Mutex::new(shuffled(routes)),
+            validators: Mutex::new(network.newest_era().members.clone()),
+            preferred: AtomicUsize::new(0),
+            hedging: Default::default(),
+            budget: Mutex::new(Budget::new(network.params(), Instant::now())),
+            budget_changed: Notify::new(),
+            public_replies: PublicReplies::default(),
+            roll: watch::Sender::default(),
+            network,
+            clock,
+            keeper,
+        };
         Self {
             inner: Arc::new(inner),
             hedge_delay: Self::HEDGE_DELAY,
             second_hedge_delay: Duration::MAX,
-            is_unhurried: false,
-            pacing: None,
+            is_closing: false,
+            answer_due: None,
+            insistence: None,
         }
     }
 
@@ -596,18 +426,6 @@ impl Route for Skipping {
 fn shuffled(mut routes: Vec<Arc<dyn Route>>) -> Arc<[Arc<dyn Route>]> {
     routes.shuffle(&mut tollgate_runtime::rng());
     routes.into()
-}
-
-/// Whether the same route may well answer a moment later.
-fn is_transient(error: &CallError) -> bool {
-    use RpcError::{Busy, CatchingUp, NotYet, Unreachable};
-    matches!(error, CallError::Unanswered(Unreachable | Busy | CatchingUp | NotYet))
-}
-
-/// Whether a route has said no, which it cannot prove.
-pub(crate) fn is_denial(error: &CallError) -> bool {
-    use RpcError::{Forbidden, NotAdmitted, NotFound};
-    matches!(error, CallError::Unanswered(NotFound | Forbidden | NotAdmitted(_)))
 }
 
 /// Sends an encoded request by one route, with any proof of work that it takes. The response is not checked.

@@ -182,7 +182,7 @@ pub async fn forward_request(uplink: &Uplink, request: &[u8]) -> Reply {
                 }
                 _ => false,
             };
-            uplink.ask(&request, |response| Some(response).filter(is_sound)).await
+            uplink.forward_public(&request, is_sound).await
         }
         _ => return Err(RpcError::Forbidden),
     };

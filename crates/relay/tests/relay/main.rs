@@ -10,6 +10,7 @@ mod dead_sites;
 mod disks;
 mod first_hops;
 mod floods;
+mod halts;
 mod network_restarts;
 mod new_limits;
 mod offences;

@@ -239,6 +239,11 @@ impl PendingClaims {
         is_wanted.then_some(claims)
     }
 
+    /// Whether a batch is unanswered.
+    pub fn is_waiting(&self) -> bool {
+        self.in_flight > 0
+    }
+
     /// When the next sweep is, if the newest checkpoint is recent enough to tell.
     pub fn poll_timeout(&self, time: LedgerTime) -> Option<Timestamp> {
         self.sweeps(time).map(|(at, _)| at).filter(|at| *at > time.now).min()

@@ -1,0 +1,346 @@
+//! How often relays and users call validators that are halted, and how soon they notice the end, on virtual time.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tollgate_protocol::rpc::{self, Request, Response, RpcError};
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::{
+    ByteCount, Checkpoint, Claims, Digest, Epoch, Gateway, GatewaySecret, Outcome, Params, Receipt,
+    Refusal, SecretKey, Signed, Timestamp, Transaction, TxResult, ValidatorId, Version,
+};
+use tollgate_relay::{
+    Claimer, LedgerTime, PendingClaims, ReceiptStore, forward_request, submit_claims,
+};
+use tollgate_uplink::{Backoff, Route, Uplink};
+
+const EPOCH_MS: u64 = 600_000;
+/// From a test's start to the end of epoch 0.
+const END: Duration = Duration::from_secs(100);
+const TRIP: Duration = Duration::from_millis(100);
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// How a validator takes what needs the ledger, while that is halted.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Manner {
+    /// For so many seconds.
+    Holds(u64),
+    Busy,
+    CatchingUp,
+    Down,
+    /// Holds everything for 25 s, even while the ledger runs.
+    Lying,
+}
+
+struct Ledger {
+    authority: Authority,
+    began: Instant,
+    halt: std::ops::Range<Duration>,
+    /// When each request reached a validator that was up, and which.
+    heard: Mutex<Vec<(Duration, usize, Request)>>,
+    /// When claims were saved.
+    saved: Mutex<Vec<Duration>>,
+}
+
+struct Validator(Arc<Ledger>, usize, Manner);
+
+impl Ledger {
+    fn new(halt: std::ops::Range<Duration>) -> Arc<Self> {
+        let authority = Authority::new(Params::for_epoch_ms(EPOCH_MS), Vec::new());
+        let began = Instant::now();
+        Arc::new(Self { authority, began, halt, heard: Mutex::default(), saved: Mutex::default() })
+    }
+
+    fn uplink(self: &Arc<Self>, manners: impl IntoIterator<Item = Manner>) -> Uplink {
+        let route = |(place, manner)| Arc::new(Validator(self.clone(), place, manner)) as _;
+        let uplink = Uplink::new(self.authority.network().clone(), Vec::new());
+        uplink.set_ranked_routes(manners.into_iter().enumerate().map(route).collect());
+        uplink.observe(self.checkpoint());
+        uplink
+    }
+
+    fn is_halted(&self) -> bool {
+        self.halt.contains(&self.began.elapsed())
+    }
+
+    /// A halt puts the end 10 s after its own.
+    fn checkpoint(&self) -> Checkpoint {
+        let time = |at: Duration| Timestamp(EPOCH_MS + at.as_millis() as u64);
+        let at = if self.is_halted() { self.halt.start } else { self.began.elapsed() };
+        let ends = if at > self.halt.start { END.max(self.halt.end + seconds(10)) } else { END };
+        Checkpoint {
+            height: time(at).0,
+            time: time(at),
+            epoch: Epoch(0),
+            epoch_ends: time(ends),
+            settled: None,
+            outcomes: Digest::ZERO,
+            version: Version::SECOND,
+            upgrade_at: None,
+        }
+    }
+
+    /// Requests a second, from a minute into the halt until its end.
+    fn rate(&self) -> f32 {
+        let counted = self.halt.start + seconds(60)..self.halt.end;
+        let count = self.heard.lock().iter().filter(|(at, ..)| counted.contains(at)).count();
+        count as f32 / (counted.end - counted.start).as_secs_f32()
+    }
+
+    /// Runs until 30 s after the halt.
+    async fn run(&self, task: impl Future) {
+        timeout_at(self.began + self.halt.end + seconds(30), task).await.ok();
+    }
+}
+
+#[async_trait::async_trait]
+impl Route for Validator {
+    fn validator(&self) -> Option<ValidatorId> {
+        Some(ValidatorId([self.1 as u8; 32]))
+    }
+
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let Self(ledger, place, manner) = self;
+        sleep(TRIP).await;
+        if *manner == Manner::Down && ledger.is_halted() {
+            return Err(RpcError::Unreachable);
+        }
+        let request = rpc::decode_request(&request).unwrap();
+        ledger.heard.lock().push((ledger.began.elapsed(), *place, request.clone()));
+        let is_held =
+            matches!(request, Request::Submit(_) | Request::Sealed(_) | Request::Payout(..));
+        let heals = ledger.began + ledger.halt.end;
+        match *manner {
+            Manner::Lying if is_held => {
+                sleep(seconds(25)).await;
+                return Err(RpcError::NotYet);
+            }
+            _ if !ledger.is_halted() => {}
+            Manner::CatchingUp if matches!(request, Request::Head(_)) => {
+                return Ok(rpc::encode(&rpc::Reply::Ok(Response::Nonce(7))).into());
+            }
+            Manner::CatchingUp if matches!(request, Request::Testify(_)) => {
+                return Ok(rpc::encode(&rpc::Reply::Ok(Response::Nonce(7))).into());
+            }
+            Manner::CatchingUp => return Err(RpcError::CatchingUp),
+            Manner::Busy if is_held => return Err(RpcError::Busy),
+            Manner::Holds(hold) if is_held => {
+                sleep_until(heals.min(Instant::now() + seconds(hold))).await;
+                if ledger.is_halted() {
+                    return Err(RpcError::NotYet);
+                }
+            }
+            _ => {}
+        }
+        let response = match request {
+            Request::Tip => Response::Tip(ledger.authority.certify(ledger.checkpoint())),
+            Request::Clock => Response::Clock(ledger.checkpoint().time),
+            Request::Sealed(_) => Response::Sealed(Vec::new()),
+            Request::Submit(transaction) => {
+                let mut result = TxResult::Notes(Vec::new());
+                if matches!(transaction, Transaction::Claims(_)) {
+                    ledger.saved.lock().push(ledger.began.elapsed());
+                    let total = ByteCount(0);
+                    result = TxResult::Saved { epoch: Epoch(0), refused: Vec::new(), total };
+                }
+                let outcome = Outcome { transaction: transaction.digest(), result };
+                Response::Proof(ledger.authority.prove(outcome, ledger.checkpoint()))
+            }
+            Request::Payout(..) => {
+                sleep(seconds(10)).await;
+                return Err(RpcError::NotYet);
+            }
+            _ => return Err(RpcError::NotYet),
+        };
+        Ok(rpc::encode(&rpc::Reply::Ok(response)).into())
+    }
+}
+
+struct Store(Mutex<PendingClaims>);
+
+impl ReceiptStore for &Store {
+    fn time(&self, uplink: &Uplink) -> Option<LedgerTime> {
+        Some(LedgerTime::new(uplink.now()?, &uplink.latest()?))
+    }
+
+    fn with_pending<R>(&self, act: impl FnOnce(&mut PendingClaims) -> R) -> R {
+        act(&mut self.0.lock())
+    }
+
+    fn handle_saved(&self, claims: &Claims, _: Epoch, refused: &[(u16, Refusal)], _: ByteCount) {
+        self.0.lock().handle_saved(claims, refused);
+    }
+}
+
+/// Claims what one user signs for each second, asks for the payout, and keeps a head, for ever.
+async fn relay(ledger: &Ledger, uplink: &Uplink) {
+    let network = uplink.network();
+    let key = SecretKey::generate();
+    let store = Store(Mutex::new(PendingClaims::new(key.id(), network.params(), Vec::new())));
+    let user = SecretKey::generate();
+    let sign = async {
+        for total in 1.. {
+            let receipt = *Receipt::sign(network.id(), &user, ByteCount(total));
+            let time = (&store).time(uplink).unwrap();
+            store.0.lock().handle_receipt(receipt, ByteCount(1), time);
+            sleep(seconds(1)).await;
+        }
+    };
+    let collect = async {
+        sleep_until(ledger.began + END).await;
+        uplink.follow_payout(Epoch(0), key.id(), |_| {}).await;
+    };
+    // No head here is genuine, so it begins to keep one only where that would be so anyway.
+    let folder = tempfile::tempdir().unwrap();
+    let remember = async {
+        sleep_until(ledger.began + ledger.halt.start).await;
+        let remember = uplink.remember(&folder.path().join("head"), Some(key.clone()));
+        timeout_at(ledger.began + ledger.halt.end, remember).await.ok();
+    };
+    let claim = Claimer { key: key.clone(), uplink: uplink.clone(), store: &store }.run();
+    tokio::join!(sign, collect, remember, claim);
+}
+
+/// Reads its account until that works, with a wallet's pauses. Returns when it did.
+async fn insist(uplink: &Uplink) -> Instant {
+    let mut backoff = Backoff::default();
+    while uplink
+        .purses(Vec::new())
+        .await
+        .is_err_and(|error| error != tollgate_uplink::CallError::Forged)
+    {
+        backoff.pause().await;
+    }
+    Instant::now()
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_a_long_halt_a_relay_asks_once_in_four_seconds_and_is_saved_before_the_postponed_end() {
+    use Manner::*;
+    let committees = [
+        vec![Holds(10); 4],
+        vec![Holds(25); 4],
+        vec![Holds(10); 31],
+        vec![Busy; 31],
+        vec![CatchingUp; 4],
+        vec![Lying, Holds(10), Holds(10), Holds(10)],
+        vec![Lying, Down, Down, Down],
+        vec![Holds(10), Down, Down, Holds(10)],
+        [vec![Down; 11], vec![Holds(25); 20]].concat(),
+    ];
+    for (committee, more_s) in committees.into_iter().zip(0..) {
+        let ledger = Ledger::new(END - seconds(3)..END + seconds(780 + more_s));
+        ledger.run(relay(&ledger, &ledger.uplink(committee.clone()))).await;
+        assert!(ledger.rate() <= 0.25, "{} a second, with {committee:?}", ledger.rate());
+        let saved = ledger.saved.lock().iter().copied().find(|at| *at >= ledger.halt.end);
+        let late = saved.expect("the relay is asleep") - ledger.halt.end;
+        let holds = committee.iter().all(|manner| matches!(manner, Holds(_) | Down));
+        let most = if holds { seconds(1) } else { seconds(10) };
+        assert!(late <= most, "{late:?} late, with {committee:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_user_with_many_calls_asks_seldom_and_is_late_by_a_quarter_of_the_outage_at_most() {
+    for manner in [Manner::Holds(10), Manner::Busy, Manner::CatchingUp] {
+        for halt_s in [2, 8, 30, 780] {
+            let ledger = Ledger::new(Duration::ZERO..seconds(halt_s));
+            let uplink = ledger.uplink([manner; 3]);
+            let done = join_all((0..16).map(|_| insist(&uplink))).await.into_iter().min().unwrap();
+            let late = done - (ledger.began + ledger.halt.end);
+            // A quarter of the time until the answer, with its jitter.
+            let most = (seconds(halt_s) * 2 / 5).min(seconds(22)) + seconds(1);
+            assert!(late <= most, "{late:?} late after {halt_s} s of {manner:?}");
+            assert!(halt_s < 60 || ledger.rate() <= 0.06, "{} with {manner:?}", ledger.rate());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn however_often_its_users_ask_a_stalled_relay_forwards_little_and_then_all_at_once() {
+    let ledger = Ledger::new(END - seconds(3)..END + seconds(300));
+    let uplink = ledger.uplink([Manner::Holds(10); 10]);
+    let secret = ledger.authority.certify(GatewaySecret { from: Epoch(0) });
+    let sealed = Request::Sealed(Gateway::new(&secret).key().seal(&[], 0).unwrap().0);
+    let user = async || {
+        sleep_until(ledger.began + END).await;
+        while forward_request(&uplink, &rpc::encode(&sealed)).await.is_err() {
+            forward_request(&uplink, &rpc::encode(&Request::Tip)).await.unwrap();
+        }
+        ledger.began.elapsed()
+    };
+    let done = tokio::select! {
+        done = join_all((0..50).map(|_| user())) => done,
+        () = relay(&ledger, &uplink) => unreachable!(),
+    };
+    assert!(ledger.rate() <= 1.0, "{} a second", ledger.rate());
+    assert!(done.into_iter().max().unwrap() <= ledger.halt.end + seconds(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn closing_claims_get_past_every_liar_though_other_calls_have_drained_the_budget() {
+    let ledger = Ledger::new(100 * END..100 * END);
+    sleep(END).await;
+    // Each of these liars says at once that it is behind.
+    struct Behind;
+    #[async_trait::async_trait]
+    impl Route for Behind {
+        async fn exchange(&self, _: Bytes) -> Result<Bytes, RpcError> {
+            Err(RpcError::Busy)
+        }
+    }
+    let uplink = ledger.uplink([Manner::Holds(10); 21]);
+    let liars: Vec<Arc<dyn Route>> = vec![Arc::new(Behind); 10];
+    let all = [liars.clone(), uplink.routes().to_vec()].concat();
+    uplink.set_ranked_routes(liars);
+    timeout_at(Instant::now() + seconds(60), insist(&uplink)).await.unwrap_err();
+    uplink.set_ranked_routes(all);
+    let claims = Claims { receipts: Vec::new(), close: Vec::new() };
+    let claims = Signed::new(uplink.network().id(), &SecretKey::generate(), claims);
+    let began = Instant::now();
+    submit_claims(&uplink, Transaction::Claims(claims)).await.unwrap();
+    assert_eq!(began.elapsed(), TRIP);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_relay_testifies_to_a_quorum_that_starts_afresh_while_it_listens() {
+    let ledger = Ledger::new(END - seconds(3)..END + seconds(400));
+    /// Holds questions, is killed 200 s after the end, and starts afresh 20 s later.
+    struct Restarting([Validator; 3]);
+    #[async_trait::async_trait]
+    impl Route for Restarting {
+        fn validator(&self) -> Option<ValidatorId> {
+            self.0[0].validator()
+        }
+
+        async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+            let [holding, down, fresh] = &self.0;
+            let killed = holding.0.began + END + seconds(200);
+            if Instant::now() < killed {
+                let reply = timeout_at(killed, holding.exchange(request)).await;
+                return reply.unwrap_or(Err(RpcError::Unreachable));
+            }
+            let is_down = Instant::now() < killed + seconds(20);
+            if is_down { down } else { fresh }.exchange(request).await
+        }
+    }
+    let uplink = ledger.uplink([]);
+    let lives = [Manner::Holds(10), Manner::Down, Manner::CatchingUp];
+    let route =
+        |place| Arc::new(Restarting(lives.map(|it| Validator(ledger.clone(), place, it)))) as _;
+    uplink.set_routes((0..4).map(route).collect());
+    ledger.run(relay(&ledger, &uplink)).await;
+    let heard = ledger.heard.lock();
+    let told = heard.iter().filter(|(at, _, request)| {
+        matches!(request, Request::Testify(_)) && *at < END + seconds(220 + 6)
+    });
+    assert_eq!(BTreeSet::from_iter(told.map(|(_, place, _)| *place)).len(), 4);
+}
