@@ -338,13 +338,16 @@ impl Uplink {
             }
             let error = match reply.and_then(|response| accept(response).ok_or(CallError::Forged)) {
                 Ok(answer) => {
-                    let is_prompt = now <= began.max(due) + usual.max(Self::HEDGE_DELAY);
+                    let is_prompt = now - began <= usual.max(Self::HEDGE_DELAY);
                     if self.budget().handle_answer(kind, index, payment, is_prompt, now) {
                         self.budget_changed().notify_waiters();
                     }
                     // A user who skips must not get to choose where this node's own calls go.
                     if skip == 0 && setter.is_none() {
                         self.prefer(index);
+                    }
+                    if kind.expects_news() {
+                        self.note_answer();
                     }
                     return Some(answer);
                 }

@@ -55,6 +55,7 @@ impl Uplink {
     }
 
     /// Asks for a payout until it is proved one way or the other, or is overdue. `on_error` sees each failure.
+    /// Before the epoch's end, one validator at a time is asked.
     pub async fn follow_payout(
         &self,
         epoch: Epoch,
@@ -63,8 +64,10 @@ impl Uplink {
     ) -> Followed {
         // Validators hold the question, so a dead one cannot be told from a live one by its silence.
         let check = async {
-            tokio::time::sleep(self.hedge_delay).await;
-            Box::pin(self.roll_call()).await;
+            tokio::time::sleep(self.until_end(epoch) + self.hedge_delay).await;
+            if !self.was_answered_within(self.hedge_delay) {
+                Box::pin(self.roll_call()).await;
+            }
             std::future::pending().await
         };
         tokio::select! {
@@ -72,6 +75,12 @@ impl Uplink {
             followed = self.repeat_payout(epoch, relay, on_error) => followed,
             never = check => never,
         }
+    }
+
+    /// How long an epoch has left to run, as far as this node knows.
+    fn until_end(&self, epoch: Epoch) -> Duration {
+        let times = self.start_of(epoch.next()).zip(self.now());
+        Duration::from_millis(times.map_or(0, |(end, now)| end.ms_since(now)))
     }
 
     async fn repeat_payout(
@@ -90,7 +99,8 @@ impl Uplink {
         let mut busy_tries = 0;
         while overdue_tries < TRIES_WHEN_OVERDUE && busy_tries < TRIES_WHILE_BUSY {
             let is_overdue = self.latest().and_then(|tip| tip.settled) > Some(epoch);
-            let error = match self.payout(epoch, relay).await {
+            let uplink = self.with_answer_due_in(self.until_end(epoch));
+            let error = match uplink.payout(epoch, relay).await {
                 Ok((Some(row), summary)) => return Followed::Row(row, summary),
                 Ok((None, summary)) => return Followed::Absent(summary),
                 Err(error) => error,

@@ -19,16 +19,31 @@ use crate::{CallError, Route, Uplink, exchange};
 
 /// The routes that have lately answered a roll call, and when.
 #[derive(Clone, Default)]
-pub(crate) struct Roll(Vec<(Arc<dyn Route>, Instant)>);
+pub(crate) struct Roll {
+    present: Vec<(Arc<dyn Route>, Instant)>,
+    /// When the route that calls now begin with last showed that it is up.
+    answered: Option<Instant>,
+}
 
 impl Roll {
-    /// From the first roll call before an epoch's end until its payout.
+    /// From the last roll call before an epoch's end until its payout.
     const GOOD_FOR: Duration = Duration::from_secs(12);
+    /// The same from the reading of the clocks. Their connections stay open for longer.
+    const REMEMBERED_FOR: Duration = Duration::from_secs(75);
 
+    /// Whether a route is taken to be up.
     pub fn has(&self, route: &Arc<dyn Route>) -> bool {
-        self.0
-            .iter()
-            .any(|(present, at)| Arc::ptr_eq(present, route) && at.elapsed() < Self::GOOD_FOR)
+        self.age(route).is_some_and(|age| age < Self::GOOD_FOR)
+    }
+
+    /// Whether it is a better guess than one that was never asked.
+    pub fn had(&self, route: &Arc<dyn Route>) -> bool {
+        self.age(route).is_some_and(|age| age < Self::REMEMBERED_FOR)
+    }
+
+    fn age(&self, route: &Arc<dyn Route>) -> Option<Duration> {
+        let (_, at) = self.present.iter().find(|(present, _)| Arc::ptr_eq(present, route))?;
+        Some(at.elapsed())
     }
 
     /// Waits for a roll call that some of the `untried` routes answer, and no others.
@@ -69,8 +84,24 @@ impl Uplink {
         self.call_roll(1, PAUSE).await;
     }
 
+    /// Whether a transaction, a payout or a roll call has been answered this lately.
+    pub fn was_answered_within(&self, time: Duration) -> bool {
+        self.roll().borrow().answered.is_some_and(|at| at.elapsed() < time)
+    }
+
+    pub(crate) fn note_answer(&self) {
+        self.roll().send_if_modified(|roll| {
+            roll.answered = Some(Instant::now());
+            false
+        });
+    }
+
     async fn call_roll(&self, wanted: usize, pause: Duration) -> Vec<Reading> {
         const WAVES: u32 = 8;
+        // A stalled node's requests go to each validator in turn anyway.
+        if self.is_stalled() {
+            return Vec::new();
+        }
         let routes = self.routes();
         let mut untried = self.order(&routes).into_iter().map(|index| &routes[index]);
         let mut most = self.max_liars() + wanted;
@@ -111,12 +142,14 @@ impl Uplink {
                 }
             }
         }
-        self.roll().send_modify(|Roll(roll)| {
+        self.roll().send_modify(|roll| {
             let was_asked = |route| asked.iter().any(|asked| Arc::ptr_eq(asked, route));
             let kept = roll
+                .present
                 .iter()
-                .filter(|(route, at)| at.elapsed() < Roll::GOOD_FOR && !was_asked(route));
-            *roll = kept.cloned().chain(present).collect();
+                .filter(|(route, at)| at.elapsed() < Roll::REMEMBERED_FOR && !was_asked(route));
+            roll.answered = present.last().map(|(_, at)| *at).or(roll.answered);
+            roll.present = kept.cloned().chain(present).collect();
         });
         readings
     }
@@ -201,6 +234,15 @@ mod tests {
         uplink.synchronise().await;
         assert!(began.elapsed() < Duration::from_secs(3));
         assert_eq!(call(&uplink).await, 2 * TRIP);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_minute_after_the_clocks_were_read_copies_still_go_to_those_who_answered() {
+        let (uplink, _) = committee(10, &[0]);
+        uplink.synchronise().await;
+        sleep(Duration::from_secs(60)).await;
+        let hedge_delay = Duration::from_millis(450);
+        assert_eq!(call(&uplink.with_hedge_delay(hedge_delay)).await, hedge_delay + 2 * TRIP);
     }
 
     #[tokio::test(start_paused = true)]

@@ -133,6 +133,11 @@ impl Uplink {
         Self { is_closing: true, ..self.clone() }
     }
 
+    /// The same uplink, for a request whose answer is not needed for this long. Its hedge delays count from then.
+    pub fn with_answer_due_in(&self, time: Duration) -> Self {
+        Self { answer_due: Instant::now().checked_add(time), ..self.clone() }
+    }
+
     /// Replaces the routes. Calls under way keep the old ones.
     pub fn set_routes(&self, routes: Vec<Arc<dyn Route>>) {
         self.replace_routes(shuffled(routes));
@@ -195,7 +200,8 @@ impl Uplink {
         let mut order =
             Vec::from_iter((first..first + routes.len()).map(|index| index % routes.len()));
         let roll = self.inner.roll.borrow();
-        order.sort_by_key(|&index| !roll.has(&routes[index]));
+        let is_likely_up = |index| index == first % routes.len() || roll.had(&routes[index]);
+        order.sort_by_key(|&index| (!roll.has(&routes[index]), !is_likely_up(index)));
         order
     }
 

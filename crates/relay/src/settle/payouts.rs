@@ -12,7 +12,7 @@ use tollgate_protocol::{
 use tollgate_uplink::{Backoff, Followed, Uplink};
 
 use super::settled::Settled;
-use super::{Accounts, Earnings, EpochRecord, ledger_time};
+use super::{Accounts, Earnings, EpochRecord, LedgerTime, ledger_time};
 use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
 use crate::status::Status;
@@ -29,12 +29,13 @@ pub struct SettledEpoch {
     pub covers: Option<Epoch>,
 }
 
-/// When a relay asks what, after an epoch's end. Every other relay is asking at the same moment.
+/// When a relay asks what, around an epoch's end. Every other relay is asking at the same moment.
 #[derive(Clone, Copy, Debug)]
 pub struct PayoutPolling {
     /// Before it asks a second validator. The first holds the question until the epoch settles, which
     /// is about a second after its grace.
     pub hedge_delay: Duration,
+    max_lead: Duration,
     max_measurement_delay: Duration,
 }
 
@@ -44,7 +45,12 @@ impl PayoutPolling {
         let grace = Duration::from_millis(params.grace_ms);
         let slack = Duration::from_millis((params.epoch_ms / 600).min(1_000));
         let hedge_delay = grace + Duration::from_millis(1_200);
-        Self { hedge_delay, max_measurement_delay: 3 * slack }
+        Self { hedge_delay, max_lead: 5 * slack, max_measurement_delay: 3 * slack }
+    }
+
+    /// How long before the end it asks for its payout, so that the question is not read with the closing claims.
+    pub fn lead(&self) -> Duration {
+        self.max_lead.mul_f32(tollgate_runtime::random_range(0.4..1.0))
     }
 
     /// Before it asks how it was measured, so that the others get their payouts first.
@@ -87,7 +93,7 @@ impl Payouts {
         let uplink = self.uplink.with_hedge_delay(polling.hedge_delay);
         let mut oldest = Epoch(0);
         loop {
-            let epoch = self.next_ended(oldest).await;
+            let epoch = self.next_ending(oldest, polling.lead()).await;
             let (payout, summary) = match uplink
                 .follow_payout(epoch, self.id, |error| tracing::debug!(%error, "no payout yet"))
                 .await
@@ -252,8 +258,8 @@ impl Payouts {
         }
     }
 
-    /// Waits until the next epoch that the accounts lack, from `oldest` on, has ended.
-    async fn next_ended(&self, oldest: Epoch) -> Epoch {
+    /// Waits until the next epoch that the accounts lack, from `oldest` on, has at most `lead` left to run.
+    async fn next_ending(&self, oldest: Epoch, lead: Duration) -> Epoch {
         const LEAST_NAP: Duration = Duration::from_millis(200);
         /// News of the ledger's clock can come with any answer.
         const LONGEST_NAP: Duration = Duration::from_secs(1);
@@ -268,6 +274,7 @@ impl Payouts {
                 if !self.earnings.accounts.lock().needs_row(wanted) {
                     wanted = wanted.max(Epoch(time.epoch.0.saturating_sub(MAX_MISSED_EPOCHS)));
                 }
+                let time = LedgerTime { now: time.now.plus_ms(lead.as_millis() as u64), ..time };
                 if wanted < time.current_epoch() {
                     return wanted;
                 }

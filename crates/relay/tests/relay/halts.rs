@@ -344,3 +344,37 @@ async fn a_stalled_relay_testifies_to_a_quorum_that_starts_afresh_while_it_liste
     });
     assert_eq!(BTreeSet::from_iter(told.map(|(_, place, _)| *place)).len(), 4);
 }
+
+#[tokio::test(start_paused = true)]
+async fn in_an_epochs_last_seconds_a_relay_calls_one_validator_though_that_one_is_slow() {
+    let ledger = Ledger::new(END - seconds(7)..END + seconds(2));
+    let uplink = ledger.uplink([Manner::Holds(10); 31]);
+    let key = SecretKey::generate();
+    let last_call = async {
+        sleep_until(ledger.began + END - seconds(5)).await;
+        let claims = Claims { receipts: Vec::new(), close: Vec::new() };
+        let claims = Transaction::Claims(Signed::new(uplink.network().id(), &key, claims));
+        tokio::join!(
+            submit_claims(&uplink, claims),
+            uplink.follow_payout(Epoch(0), key.id(), |_| {})
+        )
+    };
+    timeout_at(ledger.began + END + seconds(1), async {
+        tokio::join!(last_call, relay(&ledger, &uplink))
+    })
+    .await
+    .ok();
+    let heard = ledger.heard.lock();
+    let called = |during: std::ops::Range<Duration>| {
+        let calls = heard
+            .iter()
+            .filter(|(at, _, request)| during.contains(at) && !matches!(request, Request::Head(_)));
+        BTreeSet::from_iter(calls.map(|(_, place, _)| *place)).len()
+    };
+    assert_eq!(called(END - seconds(7)..END), 1);
+    assert_eq!(
+        called(END..END + seconds(1)),
+        3,
+        "the copies that get past censors must leave on time"
+    );
+}
