@@ -207,6 +207,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [crooked-links](crooked-links.md) | Attackers who change their link and not their code, and the truthful control |
 | [ledger-attacks](ledger-attacks.md) | What did a fresh attack on admission, fees, encryption and probers' pay find? |
 | [cheaper-notes-and-joins](cheaper-notes-and-joins.md) | What can a validator save on a note and on an announcement, and why were joining relays sent away? |
+| [retry-budget](retry-budget.md) | Why was a halted validator busier than a working one, and what keeps callers quiet now? |
 | [overload-by-waiting](overload-by-waiting.md) | Why did validators collapse at twice their capacity, and what replaced shedding? |
 | [shedding-and-witnesses](shedding-and-witnesses.md) | What is shed in overload, when do reports close, how do distant witnesses keep up, and how fast may relays join? |
 | [payout-path](payout-path.md) | What did a payout wait for among 31 validators, and can witnesses cosign during execution? |
@@ -440,6 +441,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N129](bugs/bug-n129-height-of-the-saved-list.md) | Old data forks the ledger though the list of validators beside it was never restored | Fixed |
 | [N130](bugs/bug-n130-restore-shows-live-notes.md) | `wallet restore` on a copy of a running client's folder links the account to later channels | Fixed; one note is a limit |
 | [N131](bugs/bug-n131-busy-liar-asked-first.md) | A liar's `Busy` still delays claims by a hedge delay, and a waiting request outgrew its charge | Fixed |
+| [A halt's flood](bugs/bug-halts-relays-flood.md) | Relays and users flood a halted ledger | Fixed |
 | [N137](bugs/bug-n137-leaving-prober-and-no-draw.md) | A prober that has left cannot disclose in an epoch that has no draw | Fixed |
 | [N138](bugs/bug-n138-narrowed-committee-needs-one-prober.md) | One prober that is down stops a contested prefix's scores for a day | Fixed |
 | [N139](bugs/bug-n139-labs-memory-as-a-validators.md) | The lab can report its own memory as a validator's | Fixed |
