@@ -23,6 +23,7 @@ pub(crate) async fn follow_prospects(relay: Arc<Sources>) {
             *relay.prospects.lock() = Some(prospects);
         }
         sleep(epoch.mul_f32(tollgate_runtime::random_range(0.5..1.5))).await;
+        relay.uplink.until_unstalled().await;
     }
 }
 

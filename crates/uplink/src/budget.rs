@@ -7,7 +7,7 @@
 //! - any request in a *stall*, when the node has waited [`STALLED_AFTER`] with no answer to anything.
 //!
 //! A prompt answer fills the bucket. Otherwise a token comes after a quarter of the wait so far, up to a limit. So a
-//! short outage is not noticed late, and a long one costs one question in 8 s, like TCP's zero-window probe. Validators
+//! short outage is not noticed late, and a long one costs one question in 9 s, like TCP's zero-window probe. Validators
 //! hold each for longer than that, and the first answer releases all that waited.
 //!
 //! Liars cannot keep the tokens to themselves. Each goes to the route that has gone longest unasked, and comes back
@@ -25,7 +25,7 @@ use crate::CallError;
 /// By then a validator that lives has answered, unless the ledger is halted or overloaded.
 const STALLED_AFTER: Duration = Duration::from_millis(rpc::WAIT_MS);
 /// Under the 10 s for which validators hold a question, and which the ledger gives relays after an outage.
-pub(crate) const LONGEST_URGENT_PAUSE: Duration = Duration::from_secs(8);
+pub(crate) const LONGEST_URGENT_PAUSE: Duration = Duration::from_secs(9);
 /// Users are 50 times as many as relays, and have no deadline.
 const LONGEST_PAUSE: Duration = Duration::from_secs(20);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
@@ -149,8 +149,8 @@ impl Budget {
         let epoch = Duration::from_millis(params.epoch_ms);
         let bucket = |burst| Bucket { burst, tokens: burst, counted: now, filled: None };
         Self {
-            longest_urgent_pause: (epoch / 20).clamp(SHORTEST_PAUSE, LONGEST_URGENT_PAUSE),
-            longest_pause: (epoch / 16).clamp(SHORTEST_PAUSE, LONGEST_PAUSE),
+            longest_urgent_pause: (epoch / 18).clamp(SHORTEST_PAUSE, LONGEST_URGENT_PAUSE),
+            longest_pause: (epoch / 15).clamp(SHORTEST_PAUSE, LONGEST_PAUSE),
             buckets: [BURST, FORWARD_BURST, BURST].map(bucket),
             last_taker: Kind::Immediate,
             wait: Wait::default(),

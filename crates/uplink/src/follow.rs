@@ -36,6 +36,8 @@ const SAMPLE: usize = 3;
 const SAMPLES_PER_POLL: u32 = 24;
 /// Nodes that hear of a new era ask who sits within this part of an epoch: 10 s.
 const ERA_SPREAD_PART: u64 = 60;
+/// Polls go on in a stall, since the network may have been restarted elsewhere. But they are so many pauses apart.
+const PAUSES_IN_A_STALL: usize = 3;
 /// A list whose save takes longer is used meanwhile, since the disk may hang.
 const SLOW_SAVE: Duration = Duration::from_secs(2);
 const FALLBACK_LIST: &str = "validators.toml";
@@ -155,8 +157,15 @@ impl Uplink {
                 if follower.update(&file, source).await {
                     follower.steer(&steered);
                 }
-                if timeout(follower.pause(), file.network.reach(next_era)).await.is_ok() {
-                    tokio::time::sleep(follower.pause_after_era()).await;
+                for _ in 0..PAUSES_IN_A_STALL {
+                    if timeout(follower.pause(), file.network.reach(next_era)).await.is_ok() {
+                        tokio::time::sleep(follower.pause_after_era()).await;
+                        break;
+                    }
+                    // A halted ledger changes no committee, though a validator that has gone may have moved.
+                    if !steered.is_stalled() || steered.budget().worsened_routes() > 0 {
+                        break;
+                    }
                 }
             }
         });
