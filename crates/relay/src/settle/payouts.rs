@@ -12,7 +12,7 @@ use tollgate_protocol::{
 use tollgate_uplink::{Backoff, Followed, Uplink};
 
 use super::settled::Settled;
-use super::{Accounts, Earnings, EpochRecord, LedgerTime, ledger_time};
+use super::{Accounts, Earnings, EpochRecord, LedgerTime, PendingClaims, ledger_time};
 use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
 use crate::status::Status;
@@ -35,7 +35,7 @@ pub struct PayoutPolling {
     /// Before it asks a second validator. The first holds the question until the epoch settles, which
     /// is about a second after its grace.
     pub hedge_delay: Duration,
-    max_lead: Duration,
+    is_epoch_long: bool,
     max_measurement_delay: Duration,
 }
 
@@ -45,12 +45,14 @@ impl PayoutPolling {
         let grace = Duration::from_millis(params.grace_ms);
         let slack = Duration::from_millis((params.epoch_ms / 600).min(1_000));
         let hedge_delay = grace + Duration::from_millis(1_200);
-        Self { hedge_delay, max_lead: 5 * slack, max_measurement_delay: 3 * slack }
+        let is_epoch_long = params.epoch_ms >= PendingClaims::LONG_EPOCH_MS;
+        Self { hedge_delay, is_epoch_long, max_measurement_delay: 3 * slack }
     }
 
     /// How long before the end it asks for its payout, so that the question is not read with the closing claims.
     pub fn lead(&self) -> Duration {
-        self.max_lead.mul_f32(tollgate_runtime::random_range(0.4..1.0))
+        let lead_ms = self.is_epoch_long.then(|| tollgate_runtime::random_range(2_000..5_000));
+        Duration::from_millis(lead_ms.unwrap_or(0))
     }
 
     /// Before it asks how it was measured, so that the others get their payouts first.

@@ -134,7 +134,7 @@ enum Sweep {
 impl PendingClaims {
     const MUCH_AT_STAKE: ByteCount = ByteCount(8 << 20);
     /// In a shorter one the sweep of quiet channels is near enough to the end.
-    const LONG_EPOCH_MS: u64 = 150_000;
+    pub const LONG_EPOCH_MS: u64 = 150_000;
     /// A channel with two receipts in this long is left for the end, however near that is.
     const BUSY_MS: u64 = 1_500;
 
