@@ -55,6 +55,8 @@ pub async fn work(prober: Arc<ProberState>, draw: Arc<Draw>, is_first: bool) {
                 planned_for = tip.epoch_ends;
                 pass(&prober, &draw, tip, &window, &spare, &mut done).await;
             }
+            // Validators that are down are not harmed by being dialled.
+            Err(CallError::Unanswered(RpcError::Unreachable)) => sleep(pause).await,
             _ => {
                 sleep(pause).await;
                 prober.uplink.until_unstalled().await;
