@@ -23,24 +23,24 @@ The uplink cannot know whether a caller's request is a repeat. So it does not as
 
 | Choice | Why |
 | --- | --- |
-| A pause is a quarter of the wait so far | A fixed 8 s would notice an outage of 2 s late. |
-| At most 8 s for claims, reports and probes | Validators hold a question for at least 10 s, so one is always waiting. The ledger gives relays 10 s after an outage, so one liar's turn fits in it. 5 s would keep two waiting, but with heartbeats that is over 0.25 requests a second. |
+| A pause is a quarter of the wait so far | A fixed 9 s would notice an outage of 2 s late. |
+| At most 9 s for claims, reports and probes | Validators hold a question for at least 10 s, so one is always waiting. The ledger gives relays 10 s after an outage, so one liar's turn fits in it. 5 s would keep two waiting, but with heartbeats that is over 0.25 requests a second. |
 | At most 20 s for the rest | Users have no deadline, and need not all return in one second. |
 | Tokens go to the route that has gone longest unasked | Otherwise every token goes to the preferred route, which may be the liar. |
-| Dialling is free once all but `f` are down | One liar's `Busy` would spend each token, and the return of the rest would be noticed 8 s late. |
+| Dialling is free once all but `f` are down | One liar's `Busy` would spend each token, and the return of the rest would be noticed 9 s late. |
 | A relay's forwards have their own buckets | It cannot see which need no quorum, so it must forward some. And a user must not be able to stall it. |
 | The reserve is for each closing batch, and never for a validator that has refused claims | At first it was renewed whenever a batch failed. Against validators that were catching up, a relay then made 0.31 requests a second. |
 
 ## What failed, or was left out
 
 - **An empty read as the only probe.** A test whose ledger was running but turned reads away showed a relay missing the postponed end. That is just the state after a halt. So a stalled relay whose epoch is overdue sends its unsaved receipts, which are served first.
-- **Polling for a checkpoint in place of a probe.** It is answered at once, so news is up to 8 s late, or 16 s with one liar.
-- **Strict priority for claims.** Claims that fail for a reason of their own would starve all else for good. After 32 s they take turns with a probe.
+- **Polling for a checkpoint in place of a probe.** It is answered at once, so news is up to 9 s late, or 18 s with one liar.
+- **Strict priority for claims.** Claims that fail for a reason of their own would starve all else for good. After 36 s they take turns with a probe.
 - **One budget for a client's two uplinks.** The timing of one would link it to the other.
 
 ## Quiet relays
 
-Before an end, relays read the clocks 10 to 60 s early, ask for the payout 2 to 5 s early, and copy no claims of the last 15 s before the closing claims would be. A payout's copies double their delay.
+Before the end of a long epoch, relays read the clocks 10 to 60 s early, ask for the payout 2 to 5 s early, and copy no claims of the last 15 s before the closing claims would be. A payout's copies double their delay.
 
 The experiment also skipped the roll call after the end if any answer was under 4 s old. We skip it only if no claims are waiting. If ten of 31 go in those 4 s, 3% of relays would send all three timely copies to dead validators, and wait an epoch. For the same reason a roll call may still reach `f + 1`. None is made in a stall.
 
@@ -49,4 +49,4 @@ The experiment also skipped the roll call after the end if any answer was under 
 - After a long halt, a user can be up to 20 s later than the ledger.
 - A stalled relay forwards one request in 2 s. With many users out of credit, a search for a relay that has moved waits among theirs.
 - A stalled relay shows its head again when one of its questions finds a validator gone, and no longer every 4 s.
-- Claims are still sent whole, once in 16 s.
+- Claims are still sent whole, once in 18 s.

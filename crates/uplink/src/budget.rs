@@ -36,7 +36,7 @@ const BURST: f32 = 6.0;
 const FORWARD_BURST: f32 = 16.0;
 const FORWARDS_PER_PAUSE: u32 = 4;
 /// Whichever kind took the last token waits for this much more than one, so that kinds take turns.
-const YIELD: f32 = 1.0 / 16.0;
+const YIELD: f32 = 1.0 / 64.0;
 
 /// What a request means to the budget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,6 +121,7 @@ struct Wait {
     /// The last word of a route that is behind.
     pushback: Option<RpcError>,
     has_sent_staked: bool,
+    has_probed: bool,
     /// By their places.
     routes: BTreeMap<usize, RouteState>,
 }
@@ -191,6 +192,7 @@ impl Budget {
             let due = demand.due.max(now);
             self.wait.since = Some(self.wait.since.map_or(due, |since| since.min(due)));
             self.wait.has_sent_staked |= demand.kind == Kind::Staked;
+            self.wait.has_probed |= demand.kind == Kind::Probe;
         }
         if demand.kind.expects_news() || payment == Payment::Token(Share::Own) {
             self.wait.routes.entry(route).or_default().asked = Some(now);
@@ -336,7 +338,15 @@ impl Budget {
             return Err(now + pause);
         }
         let is_own = share == Share::Own;
-        let needed = if is_own && kind == self.last_taker { 1.0 + YIELD } else { 1.0 };
+        // Once tokens are scarce, one that has come back from a dead route must still go to a request with a deadline.
+        let has_deadline = self.wait.has_sent_staked || self.wait.has_probed;
+        let needed = if is_own && has_deadline && pause > self.longest_urgent_pause {
+            2.0
+        } else if is_own && kind == self.last_taker {
+            1.0 + YIELD
+        } else {
+            1.0
+        };
         let is_stalled = self.is_stalled(now);
         let bucket = &mut self.buckets[share as usize];
         let tokens = bucket.tokens + (now - bucket.counted).div_duration_f32(pause);
@@ -344,7 +354,7 @@ impl Budget {
             return Err(now + pause.mul_f32(needed - tokens) + Duration::from_millis(1));
         }
         // All relays stall at the same epoch's end, and must not stay in step.
-        let cost = if is_stalled { tollgate_runtime::random_range(0.9..1.1) } else { 1.0 };
+        let cost = if is_stalled { tollgate_runtime::random_range(0.95..1.05) } else { 1.0 };
         bucket.tokens = tokens.min(bucket.burst) - cost;
         bucket.counted = now;
         if is_own {

@@ -243,7 +243,8 @@ async fn in_a_long_halt_a_relay_asks_once_in_four_seconds_and_is_saved_before_th
         let saved = ledger.saved.lock().iter().copied().find(|at| *at >= ledger.halt.end);
         let late = saved.expect("the relay is asleep") - ledger.halt.end;
         let holds = committee.iter().all(|manner| matches!(manner, Holds(_) | Down));
-        let most = if holds { seconds(1) } else { seconds(10) };
+        // Each dead validator that is dialled between two questions takes a trip.
+        let most = if holds { seconds(2) } else { seconds(10) };
         assert!(late <= most, "{late:?} late, with {committee:?}");
     }
 }
