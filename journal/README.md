@@ -207,6 +207,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [crooked-links](crooked-links.md) | Attackers who change their link and not their code, and the truthful control |
 | [ledger-attacks](ledger-attacks.md) | What did a fresh attack on admission, fees, encryption and probers' pay find? |
 | [cheaper-notes-and-joins](cheaper-notes-and-joins.md) | What can a validator save on a note and on an announcement, and why were joining relays sent away? |
+| [port-apart](port-apart.md) | How does the log keep its pace among callers who ask again, and why do they not get a lower priority? |
+| [waiting-out-the-rush](waiting-out-the-rush.md) | What gives way to an epoch's last claims? |
 | [overload-by-waiting](overload-by-waiting.md) | Why did validators collapse at twice their capacity, and what replaced shedding? |
 | [shedding-and-witnesses](shedding-and-witnesses.md) | What is shed in overload, when do reports close, how do distant witnesses keep up, and how fast may relays join? |
 | [payout-path](payout-path.md) | What did a payout wait for among 31 validators, and can witnesses cosign during execution? |
@@ -223,7 +225,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | --- | --- |
 | [baseline](baseline.md) | The first commit that did the main job, and its figures |
 | [closing-runs](closing-runs.md) | Every scenario at full size, the misses included. From before [sustained-scores](sustained-scores.md) and [paths](paths.md). |
-| [joining](joining.md) | Why did validators that a crowd of joining relays had overloaded not recover, and what do 40,000 cost them? |
+| [joining](joining.md) | Why did validators that a crowd of joining relays had overloaded not recover, and what do 40,000 cost them? **Partly superseded** by [port-apart](port-apart.md). |
 | [forty-thousand](forty-thousand.md) | What each relay costs at 40,000, scoring a whole network at its launch, retries, the rehearsals, and the full run |
 | [final-check](final-check.md) | A check of the promises under faults, with what did not hold. **Superseded** by [promise-check](promise-check.md). |
 | [promise-check](promise-check.md) | The promises checked again from outside, and a verdict on each fault test that was changed |
@@ -994,6 +996,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [scores4 11](bugs/bug-scores4-11-newcomers-widen-an-excuse.md) | New neighbours let a relay skip a team's pull | Fixed |
 | [scores4 12](bugs/bug-scores4-12-a-claim-shortens-a-pull.md) | A relay shortens its pull by its claim | Fixed |
 | [hand-in 1](bugs/bug-hand-in-1-short-runs.md) | A wallet that runs only briefly hands in nothing | Open |
+| [held requests](bugs/bug-held-requests-undercharged.md) | Waiting requests take over twice the memory that they are charged | Fixed |
 | [clocks](bugs/bug-clocks-slow-log-with-f-down.md) | With two of seven validators down and one clock behind, the log crawls | Open |
 
 ## Old words
