@@ -31,6 +31,18 @@ The uplink cannot know whether a caller's request is a repeat. So it does not as
 | A relay's forwards have their own buckets | It cannot see which need no quorum, so it must forward some. And a user must not be able to stall it. |
 | The reserve is for each closing batch, and never for a validator that has refused claims | At first it was renewed whenever a batch failed. Against validators that were catching up, a relay then made 0.31 requests a second. |
 
+## Measured
+
+Four real relays and four validators, with epochs of 160 s, counted for a minute from 40 s into a halt:
+
+| Build | A relay's requests a second |
+| --- | ---: |
+| 30d6a837 | 2 |
+| The budget, with a longest pause of 8 s | 0.30, 0.29 |
+| 9 s, and polls for the committee and for prospects put off in a stall | 0.25 |
+
+Over half of the second row were answered at once: heartbeats and lists of validators, including validators' own polls. So a stalled relay that has found no validator away also sends each heartbeat to one home, and not two.
+
 ## What failed, or was left out
 
 - **An empty read as the only probe.** A test whose ledger was running but turned reads away showed a relay missing the postponed end. That is just the state after a halt. So a stalled relay whose epoch is overdue sends its unsaved receipts, which are served first.

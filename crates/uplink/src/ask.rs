@@ -68,6 +68,11 @@ impl Uplink {
         self.budget().is_stalled(Instant::now())
     }
 
+    /// Whether it is stalled, though no validator has been found to be away.
+    pub(crate) fn is_stalled_with_all_up(&self) -> bool {
+        self.is_stalled() && self.budget().worsened_routes() == 0
+    }
+
     /// Returns once the node is not [stalled](Self::is_stalled). Until then it keeps a question waiting at validators,
     /// so that it is among the first to know.
     pub async fn wait_out_stall(&self) {

@@ -163,7 +163,7 @@ impl Uplink {
                         break;
                     }
                     // A halted ledger changes no committee, though a validator that has gone may have moved.
-                    if !steered.is_stalled() || steered.budget().worsened_routes() > 0 {
+                    if !steered.is_stalled_with_all_up() {
                         break;
                     }
                 }

@@ -80,7 +80,8 @@ impl Homes {
         }
         self.turn += 1;
         let routes = uplink.home_routes(descriptor.signer(), self.turn);
-        let wanted = HOMES.min(routes.len());
+        // A second home is for when the first fails, and the next turn has another.
+        let wanted = if uplink.is_stalled_with_all_up() { 1 } else { HOMES }.min(routes.len());
         let request = bytes::Bytes::from(rpc::encode(&Request::Heartbeat(descriptor.into())));
         let request = &request;
         let ask = |route: Arc<dyn Route>| async move {
