@@ -43,6 +43,14 @@ Four real relays and four validators, with epochs of 160 s, counted for a minute
 
 Over half of the second row were answered at once: heartbeats and lists of validators, including validators' own polls. So a stalled relay that has found no validator away also sends each heartbeat to one home, and not two.
 
+On virtual time, against validators that hold each question for 10 s, in requests a second:
+
+| Caller | 30d6a837 | The tests' limit now |
+| --- | ---: | ---: |
+| A relay's claims, payout and head | 4.1 | 0.25 |
+| A user with 16 calls | 1.6 | 0.06 |
+| A relay with 50 users who repeat at once | 11.4 | 1 |
+
 ## What failed, or was left out
 
 - **An empty read as the only probe.** A test whose ledger was running but turned reads away showed a relay missing the postponed end. That is just the state after a halt. So a stalled relay whose epoch is overdue sends its unsaved receipts, which are served first.
