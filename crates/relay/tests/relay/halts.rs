@@ -299,7 +299,8 @@ async fn closing_claims_get_past_every_liar_though_other_calls_have_drained_the_
         }
     }
     let uplink = ledger.uplink([Manner::Holds(10); 21]);
-    let liars: Vec<Arc<dyn Route>> = vec![Arc::new(Behind); 10];
+    let liar: Arc<dyn Route> = Arc::new(Behind);
+    let liars = vec![liar; 10];
     let all = [liars.clone(), uplink.routes().to_vec()].concat();
     uplink.set_ranked_routes(liars);
     timeout_at(Instant::now() + seconds(60), insist(&uplink)).await.unwrap_err();
