@@ -16,9 +16,11 @@ pub fn ledger_time(uplink: &Uplink) -> Option<LedgerTime> {
 pub async fn until_payout_is_due(uplink: &Uplink, epoch: Epoch) {
     const LEAST_NAP: Duration = Duration::from_millis(200);
     const LONGEST_NAP: Duration = Duration::from_secs(10);
+    let lead = PayoutPolling::new(uplink.network().params()).lead();
     loop {
         let mut nap = LEAST_NAP;
         if let Some(time) = ledger_time(uplink) {
+            let time = LedgerTime { now: time.now.plus_ms(lead.as_millis() as u64), ..time };
             if epoch < time.current_epoch() {
                 return;
             }
