@@ -199,6 +199,8 @@ impl Reading {
 
 #[cfg(test)]
 mod tests {
+    use tollgate_protocol::Timestamp;
+
     use super::*;
 
     fn unread(validators: usize) -> Reading {
