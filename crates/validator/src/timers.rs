@@ -47,8 +47,8 @@ pub const HOPELESS_AFTER: Duration = Duration::from_secs(60);
 pub const UNWITNESSED_AFTER: Duration = STALLED_AFTER;
 /// Validators that cannot agree on new witnesses make an empty block this often, to prune their journals.
 pub const REAPPOINTING_BLOCK: Duration = Duration::from_secs(60);
-/// A quorum that has started afresh listens this long for a later certificate. While the log is halted, relays call
-/// every 4 s and witnesses twice a second.
+/// A quorum that has started afresh listens this long for a later certificate. While the log is halted, witnesses call
+/// twice a second, and relays every 4 s once they have found a quorum gone.
 pub const OBJECTIONS: Duration = Duration::from_secs(6);
 /// The same before a restart's first block, if it has no witnesses. Its ceremony's files may have come from a backup.
 pub const OBJECTIONS_TO_A_RESTART: Duration = Duration::from_secs(15);

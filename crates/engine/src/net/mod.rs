@@ -112,10 +112,6 @@ pub trait Interceptor: Send + Sync + 'static {
     /// Is given what the engine wants sent, to pass on to the transport now, later or never.
     fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>);
 
-    /// Is shown the request by which the engine would ask these peers for their parts of a statement's signature.
-    /// It does so only if they do not send them unasked.
-    fn signing(&self, _peers: &[ValidatorId], _request: &Bytes, _wire: &Arc<dyn Transport>) {}
-
     /// Whether a message that has arrived should reach the engine.
     fn incoming(&self, _topic: Topic, _from: ValidatorId, _body: &Bytes) -> bool {
         true

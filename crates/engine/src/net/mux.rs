@@ -225,14 +225,6 @@ impl Mux {
         }
     }
 
-    /// Shows an [interceptor](Interceptor::signing) a request that is not sent yet.
-    pub fn show_request(&self, holders: &[ValidatorId], request: &Bytes) {
-        let Some(interceptor) = &self.interceptor else { return };
-        let Some(wire) = self.state.lock().transport.clone() else { return };
-        let peers = Vec::from_iter(holders.iter().copied().filter(|&peer| peer != self.me));
-        interceptor.signing(&peers, request, &wire);
-    }
-
     /// Takes a message from the transport.
     pub fn receive(&self, topic: Topic, from: ValidatorId, mut body: Bytes) {
         let passes = |interceptor: &Arc<dyn Interceptor>| interceptor.incoming(topic, from, &body);

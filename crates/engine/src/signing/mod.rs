@@ -242,11 +242,9 @@ impl Signer {
         let began = self.host.uptime();
         let mut pause = FIRST_RETRY;
         let mut first_asked = None;
-        if audience != Audience::Nobody {
-            self.mux.show_request(ring.holders.members(), ask);
-        } else if job.names.len() < MANY_NOTES {
+        if audience == Audience::Nobody && job.names.len() < MANY_NOTES {
             ask_the_rest();
-        } else {
+        } else if audience == Audience::Nobody {
             let mut shortlist = self.shortlist.lock();
             pause = shortlist.patience().clamp(FIRST_RETRY, LAST_RETRY);
             let asked = first_asked.insert(shortlist.pick(&ring.holders, self.me));
