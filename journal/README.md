@@ -1006,6 +1006,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [scores4 12](bugs/bug-scores4-12-a-claim-shortens-a-pull.md) | A relay shortens its pull by its claim | Fixed |
 | [hand-in 1](bugs/bug-hand-in-1-short-runs.md) | A wallet that runs only briefly hands in nothing | Fixed |
 | [halts 2](bugs/bug-halts-2-remembered-delay.md) | After a halt, one missing validator delays every payout by 8 s | Fixed |
+| [halts 3](bugs/bug-halts-3-second-restore-shown-nothing.md) | Relays show nothing to validators that are restored twice in one halt | Fixed |
 | [a flaky test](bugs/bug-flake-status-behind-first-fetch.md) | A test read a client's paths before its status showed them | Fixed |
 | [hand-in 1](bugs/bug-hand-in-1-short-runs.md) | A wallet that runs only briefly hands in nothing | Open |
 | [held requests](bugs/bug-held-requests-undercharged.md) | Waiting requests take over twice the memory that they are charged | Fixed |

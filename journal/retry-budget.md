@@ -68,5 +68,5 @@ The experiment also skipped the roll call after the end if any answer was under 
 
 - After a long halt, a user can be up to 20 s later than the ledger.
 - A stalled relay forwards one request in 2 s. With many users out of credit, a search for a relay that has moved waits among theirs.
-- A stalled relay shows its head again when one of its questions finds a validator gone, and no longer every 4 s.
+- A stalled relay shows its head again when one of its questions finds a validator gone. While a quorum is down or catching up it [must still do so every 4 s](bugs/bug-halts-3-second-restore-shown-nothing.md).
 - Claims are still sent whole, once in 18 s.

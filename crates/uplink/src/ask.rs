@@ -70,7 +70,7 @@ impl Uplink {
 
     /// Whether it is stalled, though no validator has been found to be away.
     pub(crate) fn is_stalled_with_all_up(&self) -> bool {
-        self.is_stalled() && self.budget().worsened_routes() == 0
+        self.is_stalled() && self.budget().worsenings() == 0
     }
 
     /// Returns once the node is not [stalled](Self::is_stalled). Until then it keeps a question waiting at validators,

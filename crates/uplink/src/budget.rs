@@ -122,6 +122,8 @@ struct Wait {
     pushback: Option<RpcError>,
     has_sent_staked: bool,
     has_probed: bool,
+    /// How often a call has found a route worse than before.
+    worsenings: usize,
     /// By their places.
     routes: BTreeMap<usize, RouteState>,
 }
@@ -130,8 +132,6 @@ struct Wait {
 struct RouteState {
     asked: Option<Instant>,
     health: Health,
-    /// Whether a call has found it worse than before.
-    has_worsened: bool,
     /// Whether it has put off claims or reports. A reserve is for reaching other routes.
     has_refused_staked: bool,
 }
@@ -238,7 +238,7 @@ impl Budget {
         let health = Health::after(error);
         let state = self.wait.routes.entry(route).or_default();
         let has_gone = health == Health::Down && state.health != health;
-        state.has_worsened |= health > state.health;
+        self.wait.worsenings += usize::from(health > state.health);
         state.health = health;
         match error {
             CallError::Unanswered(
@@ -294,9 +294,13 @@ impl Budget {
         self.wait.routes.entry(route).or_default().health = health;
     }
 
-    /// How many routes calls have found worse than before. Each counts once, however often a liar comes and goes.
-    pub fn worsened_routes(&self) -> usize {
-        self.wait.routes.values().filter(|state| state.has_worsened).count()
+    pub fn health(&self, route: usize) -> Health {
+        self.route(route).health
+    }
+
+    /// How often calls have found a route worse than before. In a stall a liar can add one for each turn that it gets.
+    pub fn worsenings(&self) -> usize {
+        self.wait.worsenings
     }
 
     /// The bucket that a request takes a token from, unless it is free, and the pause between tokens.

@@ -155,16 +155,17 @@ impl Uplink {
     async fn testify_until_news(&self, routes: &[Arc<dyn Route>], place: usize, key: &SecretKey) {
         let route = &*routes[place];
         let ask = |request| self.exchange(route, rpc::encode(&request).into());
-        let mut worsened = 0;
-        let mut health = Health::Serving;
+        let mut worsenings = 0;
         let mut backoff = Backoff::between(LONGEST_PAUSE / 8, LONGEST_PAUSE);
         let mut answered = None;
         loop {
-            self.until_worth_calling(routes.len(), health, worsened).await;
-            worsened = self.budget().worsened_routes();
+            self.until_worth_calling(place, routes.len(), worsenings).await;
+            worsenings = self.budget().worsenings();
             let reply = ask(self.head_request()).await;
-            health = match &reply {
+            let health = match &reply {
                 Ok(Response::Nonce(_)) => Health::CatchingUp,
+                // One that shows a head may still hold no question, and so give no sign when it goes.
+                Ok(_) if self.budget().health(place) == Health::CatchingUp => Health::CatchingUp,
                 Ok(_) => Health::Serving,
                 Err(error) => Health::after(error),
             };
@@ -178,7 +179,7 @@ impl Uplink {
                     answered = ask(Request::Testify(signed.into())).await.ok().map(|_| nonce);
                     if answered.is_none() {
                         // It has yet to be reached.
-                        health = Health::Down;
+                        self.budget().set_health(place, Health::Down);
                     }
                 }
                 (Ok(response), _) => {
@@ -193,20 +194,18 @@ impl Uplink {
     }
 
     /// In a stall, the question that the node keeps waiting shows when validators go. So one is called only if another
-    /// has gone since so many had `worsened`, or if it may be about to start afresh with a quorum. Any other that is
-    /// away is called now and then, and those that serve are left alone.
-    async fn until_worth_calling(&self, routes: usize, health: Health, worsened: usize) {
+    /// has gone since there were so many `worsenings`. But those that are away hold no question, and if they are a quorum
+    /// they may start afresh at any moment. Fewer are called now and then.
+    async fn until_worth_calling(&self, place: usize, routes: usize, worsenings: usize) {
         let began = Instant::now();
         let is_due = || {
             let budget = self.budget();
             let now_and_then = budget.longest_urgent_pause() * 2 * routes as u32;
             !budget.is_stalled(Instant::now())
-                || budget.worsened_routes() != worsened
-                || match health {
-                    Health::Serving => false,
-                    Health::Down if budget.has_quorum_as_bad_as(Health::CatchingUp, routes) => true,
-                    Health::Down | Health::CatchingUp => began.elapsed() >= now_and_then,
-                }
+                || budget.worsenings() != worsenings
+                || (budget.health(place) != Health::Serving
+                    && (budget.has_quorum_as_bad_as(Health::CatchingUp, routes)
+                        || began.elapsed() >= now_and_then))
         };
         while !is_due() {
             sleep(TICK).await;

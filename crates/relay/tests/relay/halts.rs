@@ -230,7 +230,7 @@ async fn in_a_long_halt_a_relay_asks_once_in_four_seconds_and_is_saved_before_th
         vec![Holds(25); 4],
         vec![Holds(10); 31],
         vec![Busy; 31],
-        vec![CatchingUp; 4],
+        vec![CatchingUp, CatchingUp, Holds(10), Holds(10)],
         vec![Lying, Holds(10), Holds(10), Holds(10)],
         vec![Lying, Down, Down, Down],
         vec![Holds(10), Down, Down, Holds(10)],
@@ -312,39 +312,62 @@ async fn closing_claims_get_past_every_liar_though_other_calls_have_drained_the_
     assert_eq!(began.elapsed(), TRIP);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_stalled_relay_testifies_to_a_quorum_that_starts_afresh_while_it_listens() {
-    let ledger = Ledger::new(END - seconds(3)..END + seconds(400));
-    /// Holds questions, is killed 200 s after the end, and starts afresh 20 s later.
-    struct Restarting([Validator; 3]);
-    #[async_trait::async_trait]
-    impl Route for Restarting {
-        fn validator(&self) -> Option<ValidatorId> {
-            self.0[0].validator()
-        }
+/// Lives one life in each manner, of 100 s from the end on. It is down for a while before each but the first.
+struct Restarting {
+    lives: Vec<Validator>,
+    down: Duration,
+}
 
-        async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
-            let [holding, down, fresh] = &self.0;
-            let killed = holding.0.began + END + seconds(200);
-            if Instant::now() < killed {
-                let reply = timeout_at(killed, holding.exchange(request)).await;
-                return reply.unwrap_or(Err(RpcError::Unreachable));
-            }
-            let is_down = Instant::now() < killed + seconds(20);
-            if is_down { down } else { fresh }.exchange(request).await
-        }
+#[async_trait::async_trait]
+impl Route for Restarting {
+    fn validator(&self) -> Option<ValidatorId> {
+        self.lives[0].validator()
     }
-    let uplink = ledger.uplink([]);
-    let lives = [Manner::Holds(10), Manner::Down, Manner::CatchingUp];
-    let route =
-        |place| Arc::new(Restarting(lives.map(|it| Validator(ledger.clone(), place, it)))) as _;
-    uplink.set_routes((0..4).map(route).collect());
-    ledger.run(relay(&ledger, &uplink)).await;
-    let heard = ledger.heard.lock();
-    let told = heard.iter().filter(|(at, _, request)| {
-        matches!(request, Request::Testify(_)) && *at < END + seconds(220 + 6)
-    });
-    assert_eq!(BTreeSet::from_iter(told.map(|(_, place, _)| *place)).len(), 4);
+
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let first = self.lives[0].0.began + END;
+        let life = (Instant::now() - first).as_secs() / 100;
+        let life = life.min(self.lives.len() as u64 - 1);
+        let started = first + seconds(100 * life);
+        if life > 0 && Instant::now() < started + self.down {
+            return Err(RpcError::Unreachable);
+        }
+        let reply = timeout_at(started + seconds(100), self.lives[life as usize].exchange(request));
+        reply.await.unwrap_or(Err(RpcError::Unreachable))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_relay_calls_a_quorum_that_starts_afresh_while_it_listens_however_often() {
+    use Manner::*;
+    let stories = [
+        vec![Holds(10), CatchingUp, CatchingUp, CatchingUp],
+        vec![Holds(10), Holds(10), Holds(25), CatchingUp],
+        vec![CatchingUp, Holds(10), CatchingUp, CatchingUp],
+    ];
+    for (manners, down) in stories.iter().flat_map(|it| [1, 20].map(|down| (it, seconds(down)))) {
+        let ledger = Ledger::new(END - seconds(3)..END + seconds(350));
+        let uplink = ledger.uplink([]);
+        let lives =
+            |place| manners.iter().map(|it| Validator(ledger.clone(), place, *it)).collect();
+        let route = |place| Arc::new(Restarting { lives: lives(place), down }) as _;
+        uplink.set_routes((0..4).map(route).collect());
+        ledger.run(relay(&ledger, &uplink)).await;
+        let heard = ledger.heard.lock();
+        for life in 1..4 {
+            let started = END + seconds(100 * life) + down;
+            let listening = started..started + seconds(6);
+            let shown = heard.iter().filter(|(at, _, request)| {
+                matches!(request, Request::Head(_)) && listening.contains(at)
+            });
+            let shown = BTreeSet::from_iter(shown.map(|(_, place, _)| *place));
+            // Once two of four have seen the head and serve, the others are no quorum.
+            let least = if manners[life as usize] == CatchingUp { 4 } else { 2 };
+            assert!(shown.len() >= least, "life {life} of {manners:?}, after {down:?}");
+        }
+        let told = heard.iter().filter(|(.., request)| matches!(request, Request::Testify(_)));
+        assert_eq!(BTreeSet::from_iter(told.map(|(_, place, _)| *place)).len(), 4);
+    }
 }
 
 #[tokio::test(start_paused = true)]
