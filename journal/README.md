@@ -1007,6 +1007,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [hand-in 1](bugs/bug-hand-in-1-short-runs.md) | A wallet that runs only briefly hands in nothing | Fixed |
 | [halts 2](bugs/bug-halts-2-remembered-delay.md) | After a halt, one missing validator delays every payout by 8 s | Fixed |
 | [halts 3](bugs/bug-halts-3-second-restore-shown-nothing.md) | Relays show nothing to validators that are restored twice in one halt | Fixed |
+| [halts 4](bugs/bug-halts-4-payout-waits-for-silent-validators.md) | A relay learns its payout late if its validators go just after they have answered | Fixed |
 | [a flaky test](bugs/bug-flake-status-behind-first-fetch.md) | A test read a client's paths before its status showed them | Fixed |
 | [hand-in 1](bugs/bug-hand-in-1-short-runs.md) | A wallet that runs only briefly hands in nothing | Open |
 | [held requests](bugs/bug-held-requests-undercharged.md) | Waiting requests take over twice the memory that they are charged | Fixed |

@@ -65,9 +65,7 @@ impl Uplink {
         // Validators hold the question, so a dead one cannot be told from a live one by its silence.
         let check = async {
             tokio::time::sleep(self.until_end(epoch) + self.hedge_delay).await;
-            if !self.was_answered_within(self.hedge_delay) {
-                Box::pin(self.roll_call()).await;
-            }
+            Box::pin(self.roll_call()).await;
             std::future::pending().await
         };
         tokio::select! {

@@ -15,7 +15,7 @@ use tollgate_protocol::{
     Refusal, SecretKey, Signed, Timestamp, Transaction, TxResult, ValidatorId, Version,
 };
 use tollgate_relay::{
-    Claimer, LedgerTime, PendingClaims, ReceiptStore, forward_request, submit_claims,
+    Claimer, LedgerTime, PayoutPolling, PendingClaims, ReceiptStore, forward_request, submit_claims,
 };
 use tollgate_uplink::{Backoff, Route, Uplink};
 
@@ -402,4 +402,37 @@ async fn in_an_epochs_last_seconds_a_relay_calls_one_validator_though_that_one_i
         3,
         "the copies that get past censors must leave on time"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payout_is_asked_of_a_live_validator_though_a_third_went_just_after_they_had_answered() {
+    /// Falls silent a second after the end.
+    struct Going(Validator);
+    #[async_trait::async_trait]
+    impl Route for Going {
+        async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+            match timeout_at(self.0.0.began + END + seconds(1), self.0.exchange(request)).await {
+                Ok(reply) => reply,
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+    let ledger = Ledger::new(100 * END..100 * END);
+    let uplink = ledger.uplink([Manner::Holds(10); 10]);
+    let going = |place| Arc::new(Going(Validator(ledger.clone(), place, Manner::Holds(10)))) as _;
+    uplink.set_ranked_routes((0..3).map(going).chain(uplink.routes()[3..].to_vec()).collect());
+    sleep(END).await;
+    let polling =
+        uplink.with_hedge_delay(PayoutPolling::new(uplink.network().params()).hedge_delay);
+    let key = SecretKey::generate();
+    let closing = async {
+        sleep(4 * TRIP).await;
+        let claims = Claims { receipts: Vec::new(), close: Vec::new() };
+        let claims = Transaction::Claims(Signed::new(uplink.network().id(), &key, claims));
+        submit_claims(&uplink, claims).await.unwrap();
+    };
+    let both = async { tokio::join!(closing, polling.follow_payout(Epoch(0), key.id(), |_| {})) };
+    timeout_at(ledger.began + END + seconds(4), both).await.unwrap_err();
+    let heard = ledger.heard.lock();
+    assert!(heard.iter().any(|(_, place, it)| *place >= 3 && matches!(it, Request::Payout(..))));
 }
