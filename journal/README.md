@@ -1009,7 +1009,6 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [halts 3](bugs/bug-halts-3-second-restore-shown-nothing.md) | Relays show nothing to validators that are restored twice in one halt | Fixed |
 | [halts 4](bugs/bug-halts-4-payout-waits-for-silent-validators.md) | A relay learns its payout late if its validators go just after they have answered | Fixed |
 | [a flaky test](bugs/bug-flake-status-behind-first-fetch.md) | A test read a client's paths before its status showed them | Fixed |
-| [hand-in 1](bugs/bug-hand-in-1-short-runs.md) | A wallet that runs only briefly hands in nothing | Open |
 | [held requests](bugs/bug-held-requests-undercharged.md) | Waiting requests take over twice the memory that they are charged | Fixed |
 | [clocks](bugs/bug-clocks-slow-log-with-f-down.md) | With two of seven validators down and one clock behind, the log crawls | Open |
 

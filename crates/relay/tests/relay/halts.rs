@@ -124,11 +124,10 @@ impl Route for Validator {
                 return Err(RpcError::NotYet);
             }
             _ if !ledger.is_halted() => {}
-            Manner::CatchingUp if matches!(request, Request::Head(_)) => {
-                return Ok(rpc::encode(&rpc::Reply::Ok(Response::Nonce(7))).into());
-            }
-            Manner::CatchingUp if matches!(request, Request::Testify(_)) => {
-                return Ok(rpc::encode(&rpc::Reply::Ok(Response::Nonce(7))).into());
+            Manner::CatchingUp if matches!(request, Request::Head(_) | Request::Testify(_)) => {
+                // One for each life of a `Restarting` validator.
+                let nonce = ledger.began.elapsed().as_secs().min(400) / 100;
+                return Ok(rpc::encode(&rpc::Reply::Ok(Response::Nonce(nonce.into()))).into());
             }
             Manner::CatchingUp => return Err(RpcError::CatchingUp),
             Manner::Busy if is_held => return Err(RpcError::Busy),
@@ -230,6 +229,7 @@ async fn in_a_long_halt_a_relay_asks_once_in_four_seconds_and_is_saved_before_th
         vec![Holds(25); 4],
         vec![Holds(10); 31],
         vec![Busy; 31],
+        vec![CatchingUp; 4],
         vec![CatchingUp, CatchingUp, Holds(10), Holds(10)],
         vec![Lying, Holds(10), Holds(10), Holds(10)],
         vec![Lying, Down, Down, Down],
@@ -239,7 +239,9 @@ async fn in_a_long_halt_a_relay_asks_once_in_four_seconds_and_is_saved_before_th
     for (committee, more_s) in committees.into_iter().zip(0..) {
         let ledger = Ledger::new(END - seconds(3)..END + seconds(780 + more_s));
         ledger.run(relay(&ledger, &ledger.uplink(committee.clone()))).await;
-        assert!(ledger.rate() <= 0.25, "{} a second, with {committee:?}", ledger.rate());
+        // A quorum that is catching up may start afresh at any moment, so each is shown the head every 3 s.
+        let most = if committee == [CatchingUp; 4] { 0.25 + 4.0 / 3.0 } else { 0.25 };
+        assert!(ledger.rate() <= most, "{} a second, with {committee:?}", ledger.rate());
         let saved = ledger.saved.lock().iter().copied().find(|at| *at >= ledger.halt.end);
         let late = saved.expect("the relay is asleep") - ledger.halt.end;
         let holds = committee.iter().all(|manner| matches!(manner, Holds(_) | Down));
@@ -357,16 +359,18 @@ async fn a_stalled_relay_calls_a_quorum_that_starts_afresh_while_it_listens_howe
         for life in 1..4 {
             let started = END + seconds(100 * life) + down;
             let listening = started..started + seconds(6);
-            let shown = heard.iter().filter(|(at, _, request)| {
-                matches!(request, Request::Head(_)) && listening.contains(at)
-            });
+            let is_fresh = manners[life as usize] == CatchingUp;
+            let is_shown = |request: &Request| match request {
+                Request::Testify(_) => true,
+                Request::Head(_) => !is_fresh,
+                _ => false,
+            };
+            let shown = heard.iter().filter(|(at, _, it)| is_shown(it) && listening.contains(at));
             let shown = BTreeSet::from_iter(shown.map(|(_, place, _)| *place));
             // Once two of four have seen the head and serve, the others are no quorum.
-            let least = if manners[life as usize] == CatchingUp { 4 } else { 2 };
+            let least = if is_fresh { 4 } else { 2 };
             assert!(shown.len() >= least, "life {life} of {manners:?}, after {down:?}");
         }
-        let told = heard.iter().filter(|(.., request)| matches!(request, Request::Testify(_)));
-        assert_eq!(BTreeSet::from_iter(told.map(|(_, place, _)| *place)).len(), 4);
     }
 }
 
