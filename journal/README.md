@@ -209,7 +209,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [ledger-attacks](ledger-attacks.md) | What did a fresh attack on admission, fees, encryption and probers' pay find? |
 | [cheaper-notes-and-joins](cheaper-notes-and-joins.md) | What can a validator save on a note and on an announcement, and why were joining relays sent away? |
 | [retry-budget](retry-budget.md) | Why was a halted validator busier than a working one, and what keeps callers quiet now? |
-| [overload-and-halts](overload-and-halts.md) | What does each change against overload gain, and where does the time go now? |
+| [overload-and-halts](overload-and-halts.md) | Where does the time go now, after a halt and at three times Driftway? |
+| [each-change-against-overload](each-change-against-overload.md) | What does each of those changes gain by itself, and beside 30d6a837? |
 | [port-apart](port-apart.md) | How does the log keep its pace among callers who ask again, and why do they not get a lower priority? |
 | [waiting-out-the-rush](waiting-out-the-rush.md) | What gives way to an epoch's last claims? |
 | [overload-by-waiting](overload-by-waiting.md) | Why did validators collapse at twice their capacity, and what replaced shedding? |

@@ -2,7 +2,7 @@
 
 At four times Driftway, 3 of a validator's 8 cores went to users, the mint and consensus, also in the seconds in which every payout waits for claims. [Refusing that work](shedding-and-witnesses.md) harmed every run. So it is held, from 6 s before the end until the payout.
 
-**Its gain is not measured.** The guess is 1 to 1.5 cores at five times Driftway. Reading those requests, and opening the sealed ones, is not saved.
+**It gains [perhaps 0.6 s of 6.4](each-change-against-overload.md), which is within the noise,** and 99% of those seconds' openings then take 9 s. We had guessed 1 to 1.5 cores at five times Driftway. Reading those requests, and opening the sealed ones, is not saved.
 
 | Question | Choice |
 | --- | --- |

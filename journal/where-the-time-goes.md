@@ -1,5 +1,7 @@
 # Where the time goes
 
+[The newest runs](overload-and-halts.md) have their own entry.
+
 ## The questions
 
 No run with 31 validators has had witnesses, and none has timed every validator's stages. One machine cannot run 31 ledgers under a real load, so only a cluster can say:

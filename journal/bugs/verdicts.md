@@ -248,7 +248,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | relays 3 | Saving a nearly spent quota freezes a busy relay's users | Fixed: [entry](bug-relays-3-lower-limit-freezes-users.md) |
 | owners lead 4 | Probers blame healthy relays in a restart's epoch | Fixed: [entry](bug-operator-13-restart-withholds-scores.md) |
 | core leads | Votes and resignations are miscounted as the committee shrinks | Fixed: [entry](bug-core-leads-shrinking-committee.md) |
-| J1 | Five times the target load overloads the ledger, with no recovery | Open ([entry](bug-j1-overload-and-memory.md)). Users' work now [waits for a window](../overload-by-waiting.md). At four times, 31 validators [paid after 34 s, and recovered within 40 s](../where-the-time-goes.md). Relays have since [stopped resending after slow answers](../late-payouts.md). Passes: `overload_ends_with_its_cause_though_callers_give_up_and_ask_again_throughout`, `slow_validators_are_sent_no_more_than_prompt_ones_even_in_a_grace` |
+| J1 | Five times the target load overloads the ledger, with no recovery | Open ([entry](bug-j1-overload-and-memory.md)). Users' work now [waits for a window](../overload-by-waiting.md). At four times, 31 validators [paid after 34 s, and recovered within 40 s](../where-the-time-goes.md). Three times now [pays after 2.9 s](../overload-and-halts.md). Passes: `overload_ends_with_its_cause_though_callers_give_up_and_ask_again_throughout`, `slow_validators_are_sent_no_more_than_prompt_ones_even_in_a_grace` |
 | J2 | Witnesses keep only small blocks | Same as known 1 |
 | J3 | Old disks begin a second log | Same as known 2 |
 | J4 | With no witnesses, the real log is not revived once relays follow a fork | Fixed: [witnesses are required](../witnesses-by-default.md). A test network that opts out promises nothing. |
@@ -776,6 +776,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | money4 11 | Repeating an old revocation turns a returned link into a paid one | Fixed: [entry](bug-money4-11-a-repeat-turns-a-return-into-a-payment.md) |
 | lists, places | A hosting list takes a home provider; a list of countries takes a continent for one, and calls a compressed file bad text | Open, with no test but the outside scripts |
 | hand-in 1 | A wallet that runs only briefly hands in nothing | Fixed: [entry](bug-hand-in-1-short-runs.md) |
+| halts 2 | After a halt, one missing validator delays every payout by 8 s | Fixed: [entry](bug-halts-2-remembered-delay.md) |
+| halts 3 | Relays show nothing to validators that are restored twice in one halt | Fixed: [entry](bug-halts-3-second-restore-shown-nothing.md). Left, with no expected failure: the calls that it takes |
+| halts 4 | A relay learns its payout late if its validators go just after they have answered | Fixed: [entry](bug-halts-4-payout-waits-for-silent-validators.md) |
 | hops 1 | The upgrade forgets `--hops two` if the settings say `hops = "one"` | Open, with no test. An old log of dials is taken to have been written under `"auto"`. |
 | hops 2 | After `--hops two` is refused, a start with only the advised `--accept-lost-dials` has one hop | Open, with no test. A refused choice is not remembered. |
 | service, alerts | A blackout's alert clears while it lasts; an eviction takes a mistyped id, and a newcomer uses an evicted exit | Open, with no test but the outside scripts |
