@@ -26,7 +26,7 @@ Each is one run, on hosts of 8 virtual EPYC cores with IFMA, whose tunnels take 
 
 This is 8f17c407, whose lab's relays did not yet ask for payouts early. **The earlier run's hosts had no IFMA,** so signatures cost them five times as much, and the two runs do not divide the gain. That run's validators spent 0.4 cores on signatures and 4.2 on callers, though.
 
-**The checker ran to its end, and found no violation** in 1.7 million acknowledgements. The run is not void. It met five of the scenario's six targets: honest relays got 0.998 of their pay, payouts outside the faults came in 2.25 s, and memory peaked at 3.3 GiB.
+**The checker ran to its end, and found no violation** in 1.7 million acknowledgements. The run is not void. It met five of the scenario's six targets: honest relays got 0.998 of their pay, payouts outside the faults came in 2.25 s, and a validator took 2.4 GiB.
 **It missed the catch-up, with 1.02 epochs against 0.5.** So some relay still got a part of its backlog only at the next end. We did not count how many.
 
 | The median validator | Before the halt | Its first 2 minutes | Its last 2 | 0 to 15 s after | 15 to 60 s | 60 to 120 s |
