@@ -91,6 +91,8 @@ In that trial all validators share 8% of one core, in epochs of 10 s, and the le
 **The new programs probably made this worse,** though the old ones had the worst run. No validator abstained. The trial also counts bytes that were signed just after the epoch's end, which relays [used to resend](late-payouts.md) into a slow grace, and which now wait for the next epoch.
 We did not confirm that. To try: in short epochs, let the one extra sweep follow any late answer, and not only one that comes within 6 s. That changes nothing for epochs of 10 minutes.
 
+With [the retry budget](retry-budget.md), the trial alone took 5 s with seed 11001 and **32 s** with 11003, in one run each. So it is still open.
+
 ### The other checks
 
 | Check | Result |
