@@ -58,3 +58,14 @@ Its first run after the merge failed 9 of 3,428 tests.
 A second reading of those changes found that the first had disarmed three tests, whose liars knew a report by its first byte. They now decode it. It also refused a floor of 0.49 that had been fitted to a failing run of `identities_on_one_link_…`, so the old floor of 0.6 is back. After the merge its three runs give 0.69 to 0.73. The bounds of the two probers' tests rest on today's counts, and not on 30d6a837's.
 
 That run took 33 minutes on 8 cores, with 16 tests at once and other work beside it, and no test on the real clock was starved. So CI runs 12 at once there.
+
+## A second reading of the changed tests
+
+It covered the removed lines of 13 files since 30d6a837. Nine are as strict or stricter, though two halt tests in `faults.rs` no longer halt just after bonding. **Four points are weaker, and are not mended yet:**
+
+| File | What is no longer checked |
+| --- | --- |
+| `scenarios.rs` | Seven validators with two down and one clock 10 s behind. That case passed before, and is now an expected failure, so it may be a regression. |
+| `rig.rs` | That each claim of an epoch's end is credited once. That test went with `solo`, and `ending` has none. |
+| `census.rs` | A floor of 0.78 for an honest relay on a lossy path. It is now 0.56 in each of 16 runs, and 0.727 for their mean. |
+| `restores.rs`, `witnesses.rs` | Witnesses from before protocol 3, which fetch no parts. |
